@@ -27,6 +27,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/planning"
+	"github.com/rivermark/sketchmon/internal/coordinator/pulling"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/router"
 	"github.com/rivermark/sketchmon/internal/coordinator/rowservice"
@@ -141,11 +142,21 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	}
 	customers := catalogsync.NewCustomerCache(self.Store)
 	syncer := catalogsync.NewSyncer(self, customers)
-	shardEpochs := epochs.NewService(self, config.CacheBytes, registry)
+	epochDependencies := epochs.Dependencies{
+		Shard: self.Shard, Store: self.Store, Replica: self.Node,
+		Clock: self, Log: self, Tasks: self, Peers: self, Limits: self,
+	}
+	shardEpochs := epochs.NewService(epochDependencies, config.CacheBytes, registry)
 	self.Node.SetTransferGate(shardEpochs.WaitForIdleTime)
-	loads := epochs.NewLoads(shardEpochs.Cache)
-	planner := planning.NewService(self, shardEpochs, customers, registry)
-	rows := rowservice.NewService(self, shardEpochs, registry)
+	loads := epochs.NewLoads(epochDependencies, shardEpochs.Cache)
+	planner := planning.NewService(planning.Dependencies{
+		Name: self.Name, Shard: self.Shard, Store: self.Store, Logger: self.Logger, Replica: self.Node,
+		Clock: self, Log: self, Tasks: self, Peers: self,
+	}, shardEpochs, customers, registry)
+	rows := rowservice.NewService(rowservice.Dependencies{
+		Shard: self.Shard, Store: self.Store, Logger: self.Logger, Replica: self.Node,
+		Clock: self, Log: self, Tasks: self, Peers: self, Limits: self,
+	}, shardEpochs, registry)
 	edges := ingest.NewServer(ingest.Config{
 		Shard:             config.Shard,
 		TLS:               secrets.serverTLS,
@@ -163,14 +174,21 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		ListAddresses:     self.ListIngestAddresses,
 		FindRetention:     func() time.Duration { return self.FindRetention().Summaries },
 	})
-	recorder := epochs.NewRecorder(shardEpochs.Cache, edges.Backfill.ListSpans)
+	recorder := epochs.NewRecorder(epochDependencies, shardEpochs.Cache, edges.Backfill.ListSpans)
 	scheduler := backups.NewScheduler(config.Backups, backups.Dependencies{
 		Shard: config.Shard, Member: newDialingConfig(config, options, secrets), WaitForIdleTime: shardEpochs.WaitForIdleTime,
 		ReadClock: self.ReadClock, Logger: self.Logger, Registerer: registry,
 	})
-	reads := router.New(router.Config{
+	pulls := pulling.NewService(pulling.Dependencies{
+		Name: self.Name, Shard: self.Shard, Store: self.Store,
+		Clock: self, Peers: self,
+	}, shardEpochs, edges, registry)
+	reads := router.New(router.Dependencies{
+		Name: self.Name, Shard: self.Shard, Store: self.Store, Replica: self.Node,
+		Clock: self, Log: self, Tasks: self, Peers: self, Reports: self, Membership: self, Features: self, Activity: self, Limits: self,
+
 		ReadBackupStatus: scheduler.ReadStatus,
-		Member:           self,
+		Pulls:            pulls,
 		Epochs:           shardEpochs,
 		Syncer:           syncer,
 		Customers:        customers,
@@ -179,8 +197,10 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		APIURL:           config.APIURL(),
 		Registerer:       registry,
 	})
-	alerts := alerting.NewService(alerting.Config{
-		Member: self, Router: reads, Epochs: shardEpochs, Syncer: syncer, Customers: customers, Relay: edges.Relay,
+	alerts := alerting.NewService(alerting.Dependencies{
+		Name: self.Name, Shard: self.Shard, Store: self.Store, Replica: self.Node,
+		Clock: self, Log: self, Tasks: self, Peers: self, Reports: self, Membership: self, Features: self, Activity: self,
+		Router: reads, Epochs: shardEpochs, Syncer: syncer, Customers: customers, Relay: edges.Relay,
 		Databases: databases, Dial: options.Dial, PageURL: config.APIURL(),
 	})
 	parts := handlers{
@@ -212,10 +232,10 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			syncer.FollowFirstShard,
 			reads.TrackDefaultEpoch,
 			syncer.ForwardRosterChanges,
-			epochs.NewMerger(shardEpochs.Cache, registry).Run,
+			epochs.NewMerger(epochDependencies, shardEpochs.Cache, registry).Run,
 			recorder.Run,
 			rows.Run,
-			epochs.NewPhaseTimer(self, registry),
+			epochs.NewPhaseTimer(epochDependencies, registry),
 			loads.PrecomputeLoads,
 			planner.ExchangeLimits,
 			planner.RecordBudgets,
@@ -226,7 +246,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			func(ctx context.Context) {
 				recorder.EnforceRetention(ctx, options.RetentionInterval, syncer.LimitCutoff)
 			},
-			func(ctx context.Context) { epochs.PrepareBoundaries(ctx, self) },
+			func(ctx context.Context) { epochs.PrepareBoundaries(ctx, self, self, self.Node) },
 			alerts.Run,
 			scheduler.Run,
 		},

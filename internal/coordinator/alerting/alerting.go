@@ -12,13 +12,11 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/router"
-	"github.com/rivermark/sketchmon/internal/stats/geo"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
@@ -33,54 +31,74 @@ const (
 
 var errCopy = errors.New("this coordinator is a restored copy of its shard, and sends no alerts")
 
-// Config is the dependencies of a Service.
-type Config struct {
-	Member    *member.Member
-	Router    *router.Router
-	Epochs    *epochs.Service
-	Syncer    *catalogsync.Syncer
-	Customers *catalogsync.CustomerCache
-	Relay     *ingest.Relay
-	Databases geo.Databases
-	Dial      alert.DialFunc
-	PageURL   string
-}
-
 // Service is one coordinator's part in alerting. It has the handlers of the peers' calls about alerts.
 type Service struct {
 	Manager *alert.Manager
 	*MinuteLister
 	firingHistory
 
-	member *member.Member
-	config Config
-	feed   *shardFeeds
+	name       string
+	shard      int
+	store      *store.Store
+	clock      Clock
+	replica    Replica
+	log        Log
+	tasks      Tasks
+	peers      Peers
+	reports    Reports
+	membership Membership
+	features   Features
+	activity   Activity
+	router     *router.Router
+	epochs     *epochs.Service
+	relay      *ingest.Relay
+	dial       alert.DialFunc
+	feed       *shardFeeds
 	// contactTime is when ReadRevisions was last called, on the monotonic clock.
 	contactTime atomic.Pointer[time.Time]
 }
 
 // NewService returns a service that does nothing until Run.
-func NewService(config Config) *Service {
-	self := config.Member
+func NewService(dependencies Dependencies) *Service {
 	s := &Service{
-		MinuteLister: NewMinuteLister(self), firingHistory: firingHistory{self},
-		member: self, config: config, feed: &shardFeeds{member: self, listings: map[int]alert.ShardMinutes{}},
+		MinuteLister:  NewMinuteLister(dependencies),
+		firingHistory: firingHistory{store: dependencies.Store, clock: dependencies.Clock, log: dependencies.Log, peers: dependencies.Peers},
+
+		name:       dependencies.Name,
+		shard:      dependencies.Shard,
+		store:      dependencies.Store,
+		clock:      dependencies.Clock,
+		replica:    dependencies.Replica,
+		log:        dependencies.Log,
+		tasks:      dependencies.Tasks,
+		peers:      dependencies.Peers,
+		reports:    dependencies.Reports,
+		membership: dependencies.Membership,
+		features:   dependencies.Features,
+		activity:   dependencies.Activity,
+		router:     dependencies.Router,
+		epochs:     dependencies.Epochs,
+		relay:      dependencies.Relay,
+		dial:       dependencies.Dial,
+		feed: &shardFeeds{
+			store: dependencies.Store, replica: dependencies.Replica, peers: dependencies.Peers, listings: map[int]alert.ShardMinutes{},
+		},
 	}
 	s.contactTime.Store(new(time.Time))
 	s.Manager = alert.NewManager(alert.Dependencies{
-		Querier: config.Router,
-		Store:   blobStore{member: self, shard: catalog.FirstShard, name: alertsBlobName},
+		Querier: dependencies.Router,
+		Store:   blobStore{peers: s.peers, shard: catalog.FirstShard, name: alertsBlobName},
 		Feed:    s.feed,
-		Cluster: cluster{config.Customers, self},
-		RuleLog: ruleLog{self, config.Syncer},
+		Cluster: cluster{CustomerCache: dependencies.Customers, shard: s.shard, store: s.store, replica: s.replica, membership: s.membership},
+		RuleLog: ruleLog{peers: s.peers, features: s.features, syncer: dependencies.Syncer},
 		History: s.firingHistory,
 		Collector: &evidence.Collector{
-			Draw: config.Router.Draw, LoadCustomers: config.Customers.LoadNewest, Databases: config.Databases,
+			Draw: dependencies.Router.Draw, LoadCustomers: dependencies.Customers.LoadNewest, Databases: dependencies.Databases,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
-		Dial:      config.Dial,
-		ReadClock: self.ReadClock,
-		PageURL:   config.PageURL,
+		Dial:      dependencies.Dial,
+		ReadClock: s.clock.ReadClock,
+		PageURL:   dependencies.PageURL,
 	})
 	return s
 }
@@ -89,34 +107,34 @@ func NewService(config Config) *Service {
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	self, manager := s.member, s.Manager
-	group.Go(func() { persistQueries(ctx, self, s.config.Relay) })
-	if self.Shard != catalog.FirstShard {
+	manager := s.Manager
+	group.Go(func() { s.persistQueries(ctx) })
+	if s.shard != catalog.FirstShard {
 		s.runFallback(ctx)
 		return
 	}
 	s.startSignaledTasks(ctx, &group, manager)
 	group.Go(func() {
-		self.RepeatOnSignal(ctx, "collect alert evidence", manager.EvidenceDue, alertStepTimeout, s.restrictToLeader(func(ctx context.Context) error {
-			return manager.CollectEvidence(ctx, self.ReadClock())
+		s.tasks.RepeatOnSignal(ctx, "collect alert evidence", manager.EvidenceDue, alertStepTimeout, s.restrictToLeader(func(ctx context.Context) error {
+			return manager.CollectEvidence(ctx, s.clock.ReadClock())
 		}))
 	})
-	group.Go(func() { pollRelays(ctx, self, manager) })
+	group.Go(func() { s.pollRelays(ctx) })
 	group.Go(func() {
-		self.RepeatAsLeader(ctx, "contact the other shards about alerts", contactInterval, contactTimeout, s.restrictToLeader(s.contactShards))
+		s.tasks.RepeatAsLeader(ctx, "contact the other shards about alerts", contactInterval, contactTimeout, s.restrictToLeader(s.contactShards))
 	})
 	group.Go(func() {
-		self.RepeatAsLeader(ctx, "list the minutes of history", minutePollInterval, alertStepTimeout, s.feed.pollMinutes)
+		s.tasks.RepeatAsLeader(ctx, "list the minutes of history", minutePollInterval, alertStepTimeout, s.feed.pollMinutes)
 	})
 	group.Go(func() {
-		self.RepeatAsLeader(ctx, "add the alert rules to the catalog", traffic.EpochDuration, alertStepTimeout, s.restrictToLeader(manager.MigrateRules))
+		s.tasks.RepeatAsLeader(ctx, "add the alert rules to the catalog", traffic.EpochDuration, alertStepTimeout, s.restrictToLeader(manager.MigrateRules))
 	})
 	s.evaluateRules(ctx)
 }
 
 func (s *Service) restrictToLeader(task func(context.Context) error) func(context.Context) error {
 	return func(ctx context.Context) error {
-		if !s.member.IsLeader() {
+		if !s.replica.IsLeader() {
 			return nil
 		}
 		return task(ctx)
@@ -125,14 +143,13 @@ func (s *Service) restrictToLeader(task func(context.Context) error) func(contex
 
 // startSignaledTasks starts the tasks that run beside the steps of manager, so that neither delays the other.
 func (s *Service) startSignaledTasks(ctx context.Context, group *sync.WaitGroup, manager *alert.Manager) {
-	self := s.member
 	start := func(name string, signal <-chan struct{}, timeout time.Duration, task func(context.Context) error) {
-		group.Go(func() { self.RepeatOnSignal(ctx, name, signal, timeout, task) })
+		group.Go(func() { s.tasks.RepeatOnSignal(ctx, name, signal, timeout, task) })
 	}
 	start("pull for alert rules", manager.PullsDue, alertStepTimeout, manager.RunPull)
 	start("fire alerts inside the epoch", manager.RisesDue, alertStepTimeout, func(ctx context.Context) error {
 		startTime := time.Now()
-		err := manager.FireRises(ctx, self.ReadClock())
+		err := manager.FireRises(ctx, s.clock.ReadClock())
 		// Each call decodes all alerts, so with thousands of them the rises are batched.
 		wait.Sleep(ctx, min(time.Since(startTime), alert.StepInterval))
 		return err
@@ -140,24 +157,24 @@ func (s *Service) startSignaledTasks(ctx context.Context, group *sync.WaitGroup,
 	start("record firings", manager.RecordDue, alertStepTimeout, s.restrictToLeader(manager.RecordFirings))
 	// Each Alertmanager has its own loop, so that one which does not reply delays no other.
 	for index, signal := range manager.DeliveryDue {
-		start("deliver alerts", signal, deliveryTimeout, func(ctx context.Context) error { return manager.DeliverTo(ctx, index, self.ReadClock()) })
+		start("deliver alerts", signal, deliveryTimeout, func(ctx context.Context) error { return manager.DeliverTo(ctx, index, s.clock.ReadClock()) })
 	}
 }
 
 // evaluateRules takes a step, while this coordinator leads, as soon as the default epoch changes and otherwise after alert.StepInterval.
 func (s *Service) evaluateRules(ctx context.Context) {
 	var stepEpoch traffic.Epoch
-	s.member.RepeatAsLeader(ctx, "evaluate alerts", 0, alertStepTimeout, func(ctx context.Context) error {
+	s.tasks.RepeatAsLeader(ctx, "evaluate alerts", 0, alertStepTimeout, func(ctx context.Context) error {
 		waitContext, cancel := context.WithTimeout(ctx, alert.StepInterval)
 		defer cancel()
-		if stepEpoch = s.config.Router.WaitForDefaultEpoch(waitContext, stepEpoch); !s.member.IsLeader() {
+		if stepEpoch = s.router.WaitForDefaultEpoch(waitContext, stepEpoch); !s.replica.IsLeader() {
 			s.Manager.ResetQueries()
 			stepEpoch = 0 // The next term begins with a step.
 			return nil
 		}
-		if s.member.Node.IsCopy() {
+		if s.replica.IsCopy() {
 			return errCopy
 		}
-		return s.Manager.Step(ctx, s.member.ReadClock())
+		return s.Manager.Step(ctx, s.clock.ReadClock())
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -18,18 +17,19 @@ import (
 
 // ruleLog implements alert.RuleLog.
 type ruleLog struct {
-	member *member.Member
-	syncer *catalogsync.Syncer
+	peers    Peers
+	features Features
+	syncer   *catalogsync.Syncer
 }
 
 func (l ruleLog) SendChange(ctx context.Context, change alert.ConfigChange) error {
-	client := l.member.CallShard(catalog.FirstShard)
-	if err := l.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+	client := l.peers.CallShard(catalog.FirstShard)
+	if err := l.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		// A leader of an earlier release would store such a rule without those keys.
 		if slices.ContainsFunc(change.Config.Rules, alert.Rule.NeedsFourthFeatureVersion) {
 			return fmt.Errorf("a rule with labels, interfaces, several regions, by, thresholds, except, prefixes, baseline_factor or announce: %w", err)
 		}
-		client = l.member.CallMembers(catalog.FirstShard)
+		client = l.peers.CallMembers(catalog.FirstShard)
 	}
 	request, err := peer.EncodeJSON(change, nil)
 	if err == nil {
@@ -44,10 +44,10 @@ func (l ruleLog) CommitRules(ctx context.Context, prepare func(catalog.AlertRule
 
 // ConfigureAlerts implements peerpb.CoordinatorServer. Before feature version 4 the rules are in the state, which only the leader writes.
 func (s *Service) ConfigureAlerts(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
-	if s.member.Shard != catalog.FirstShard || !s.member.IsLeader() && s.member.CheckClusterFeatures(catalog.FourthFeatureVersion) != nil {
+	if s.shard != catalog.FirstShard || !s.replica.IsLeader() && s.features.CheckClusterFeatures(catalog.FourthFeatureVersion) != nil {
 		return nil, fmt.Errorf("%w of the first shard", errortype.ErrNotLeader)
 	}
-	change, err := peer.DecodeJSON[alert.ConfigChange](request, s.member.CheckActive())
+	change, err := peer.DecodeJSON[alert.ConfigChange](request, s.activity.CheckActive())
 	if err == nil {
 		err = s.Manager.ApplyConfig(ctx, change)
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
+	"github.com/rivermark/sketchmon/internal/coordinator/router"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -23,29 +25,32 @@ const (
 
 // hasReceivers reports whether the catalog has rules and an Alertmanager, and a shard that could fall back.
 func (s *Service) hasReceivers() bool {
-	current := s.member.Store.State().Catalog
+	current := s.store.State().Catalog
 	config, _ := alert.DecodeRules(current.AlertRules()) // The evaluation reports an error.
 	return len(config.Rules) > 0 && len(config.Alertmanagers) > 0 && len(current.ShardNumbers()) > 1
 }
 
 // contactShards tells the other shards that this leader has a quorum, and can read them. A step may take longer than contactTimeout.
 func (s *Service) contactShards(ctx context.Context) error {
-	if !s.hasReceivers() || s.member.Node.IsCopy() {
+	if !s.hasReceivers() || s.replica.IsCopy() {
 		return nil
 	}
-	_, err := s.member.ReadState(ctx)
+	_, err := s.log.ReadState(ctx)
 	if err == nil {
-		s.feed.ListRevisions(ctx, traffic.EpochAt(s.member.ReadClock()), 0)
+		s.feed.ListRevisions(ctx, traffic.EpochAt(s.clock.ReadClock()), 0)
 	}
 	return err
 }
 
 // ownShardQuerier reads only this shard, and so waits for no other.
-type ownShardQuerier struct{ config Config }
+type ownShardQuerier struct {
+	router *router.Router
+	store  *store.Store
+}
 
 func (q ownShardQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
-	shared, err := q.config.Router.Query(member.ExcludeOtherShards(ctx), request)
-	if err != nil || q.config.Member.Store.State().IsRosterUnconfirmed() {
+	shared, err := q.router.Query(member.ExcludeOtherShards(ctx), request)
+	if err != nil || q.store.State().IsRosterUnconfirmed() {
 		return shared, err
 	}
 	// The catalog may be outdated, which must not keep the alerts of this shard's regions from clearing. They are all marked as partial.
@@ -70,25 +75,24 @@ type fallbackRunner struct {
 
 // runFallback fires this shard's own alerts while it leads without contact from the first shard, until ctx ends.
 func (s *Service) runFallback(ctx context.Context) {
-	self := s.member
-	r := &fallbackRunner{Service: s, fallback: alert.NewFallback(self.Shard, alert.Dependencies{
-		Querier:   ownShardQuerier{s.config},
-		Store:     blobStore{member: self, shard: self.Shard, name: fallbackBlobName},
+	r := &fallbackRunner{Service: s, fallback: alert.NewFallback(s.shard, alert.Dependencies{
+		Querier:   ownShardQuerier{router: s.router, store: s.store},
+		Store:     blobStore{peers: s.peers, shard: s.shard, name: fallbackBlobName},
 		Cluster:   s.Manager.Cluster,
-		Dial:      s.config.Dial,
-		ReadClock: self.ReadClock,
+		Dial:      s.dial,
+		ReadClock: s.clock.ReadClock,
 	})}
 	var group sync.WaitGroup
 	defer group.Wait()
 	s.startSignaledTasks(ctx, &group, r.fallback.Manager)
 	group.Go(func() { r.pollOwnRelay(ctx) })
-	self.RepeatAsLeader(ctx, "evaluate alerts without the first shard", 0, alertStepTimeout, r.takeStep)
+	s.tasks.RepeatAsLeader(ctx, "evaluate alerts without the first shard", 0, alertStepTimeout, r.takeStep)
 }
 
 // takeStep returns when the next is due.
 func (r *fallbackRunner) takeStep(ctx context.Context) (err error) {
-	self, start := r.member, time.Now()
-	leadership, _ := self.Node.Leadership()
+	start := time.Now()
+	leadership, _ := r.replica.Leadership()
 	if leadership.Term != r.term {
 		r.term, r.dutyTime, r.resumeTime, r.hasAlerts = leadership.Term, start, start, true
 	}
@@ -96,11 +100,11 @@ func (r *fallbackRunner) takeStep(ctx context.Context) (err error) {
 		r.dutyTime = start
 	}
 	silence := min(start.Sub(r.dutyTime), start.Sub(*r.contactTime.Load()))
-	isActive := leadership.IsLeader && !self.Node.IsCopy()
+	isActive := leadership.IsLeader && !r.replica.IsCopy()
 	if r.isInOutage.Store(isActive && silence >= contactTimeout); !r.isInOutage.Load() {
 		r.fallback.ResetQueries()
 		// A new leader has had no contact yet, and may be in an outage.
-		if now := self.ReadClock(); isActive && r.hasAlerts && (r.contactTime.Load().After(r.dutyTime) || !r.hasReceivers()) {
+		if now := r.clock.ReadClock(); isActive && r.hasAlerts && (r.contactTime.Load().After(r.dutyTime) || !r.hasReceivers()) {
 			r.hasAlerts, err = r.fallback.HandOver(ctx, r.Manager.State, now.Add(-start.Sub(r.resumeTime)), now)
 		}
 		if leadership.IsLeader {
@@ -108,12 +112,12 @@ func (r *fallbackRunner) takeStep(ctx context.Context) (err error) {
 		}
 		return err
 	}
-	now := self.ReadClock()
-	r.resumeTime, r.hasAlerts, r.stepEpoch = start, true, r.config.Epochs.FindFinishedEpoch(self.Store.State())
+	now := r.clock.ReadClock()
+	r.resumeTime, r.hasAlerts, r.stepEpoch = start, true, r.epochs.FindFinishedEpoch(r.store.State())
 	err = r.fallback.Step(ctx, r.stepEpoch, now.Add(-silence), now)
 	waitContext, cancel := context.WithTimeout(ctx, alert.StepInterval)
 	defer cancel()
-	for waitContext.Err() == nil && r.config.Epochs.FindFinishedEpoch(self.Store.State()) == r.stepEpoch {
+	for waitContext.Err() == nil && r.epochs.FindFinishedEpoch(r.store.State()) == r.stepEpoch {
 		wait.Sleep(waitContext, contactInterval/10)
 	}
 	return err
@@ -135,9 +139,9 @@ func (r *fallbackRunner) pollOwnRelay(ctx context.Context) {
 		if queries != poll.Queries {
 			poll = &peerpb.StandingPoll{Queries: queries}
 		}
-		batch, _ := r.config.Relay.PollStanding(ctx, poll) // It never fails.
+		batch, _ := r.relay.PollStanding(ctx, poll) // It never fails.
 		poll.Cursor = batch.GetCursor()
-		r.fallback.AddReports(batch.GetReports(), r.member.ReadClock())
+		r.fallback.AddReports(batch.GetReports(), r.clock.ReadClock())
 		wait.Sleep(ctx, minPollInterval)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -27,7 +28,9 @@ const (
 
 // shardFeeds implements alert.Feed.
 type shardFeeds struct {
-	member *member.Member
+	store   *store.Store
+	replica Replica
+	peers   Peers
 
 	mutex    sync.Mutex
 	listings map[int]alert.ShardMinutes
@@ -46,7 +49,7 @@ func (s *shardFeeds) ListMinutes() map[int]alert.ShardMinutes {
 func (s *shardFeeds) pollMinutes(ctx context.Context) error {
 	s.mutex.Lock()
 	isUsed := s.isUsed
-	if s.isUsed = false; !s.member.IsLeader() {
+	if s.isUsed = false; !s.replica.IsLeader() {
 		clear(s.listings)
 	}
 	s.mutex.Unlock()
@@ -55,9 +58,9 @@ func (s *shardFeeds) pollMinutes(ctx context.Context) error {
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for _, number := range s.member.Store.State().Catalog.ShardNumbers() {
+	for _, number := range s.store.State().Catalog.ShardNumbers() {
 		calls.Go(func() {
-			reply, err := s.member.ReadLeader(number).ReadMinuteRevisions(ctx, &emptypb.Empty{})
+			reply, err := s.peers.ReadLeader(number).ReadMinuteRevisions(ctx, &emptypb.Empty{})
 			listing := alert.ShardMinutes{Cutoff: traffic.Epoch(reply.GetCutoff()), Minutes: map[traffic.Epoch]alert.MinuteRevision{}}
 			for _, minute := range reply.GetMinutes() {
 				listing.Minutes[traffic.Epoch(minute.FirstEpoch)] = alert.MinuteRevision{Revision: minute.Revision, LateCount: minute.LateCount, LateEdges: minute.LateEdges}
@@ -76,13 +79,13 @@ func (s *shardFeeds) ListRevisions(ctx context.Context, first, last traffic.Epoc
 	listed := map[traffic.Epoch]alert.ShardRevisions{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, number := range s.member.Store.State().Catalog.ShardNumbers() {
+	for _, number := range s.store.State().Catalog.ShardNumbers() {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, revisionsTimeout)
 			defer cancel()
 			request := &peerpb.EpochRange{First: int64(first), Last: int64(last)}
 			// On a slow link, revisionsTimeout leaves no time to ask a former leader first.
-			reply, err := s.member.ReadShard(number).ReadRevisions(ctx, request, s.member.OrderLeaderFirst(number))
+			reply, err := s.peers.ReadShard(number).ReadRevisions(ctx, request, s.peers.OrderLeaderFirst(number))
 			revisions, _ := peer.DecodeJSON[map[traffic.Epoch]uint64](reply, err)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -101,11 +104,11 @@ func (s *shardFeeds) ListRevisions(ctx context.Context, first, last traffic.Epoc
 // ReadRevisions implements peerpb.CoordinatorServer. A follower forwards it: one that lags would hide
 // the late summaries, and a barrier on a slow link could take longer than revisionsTimeout.
 func (s *Service) ReadRevisions(ctx context.Context, request *peerpb.EpochRange) (*peerpb.JSON, error) {
-	if !s.member.IsLeader() {
-		return callOwnLeader(s.member).ReadRevisions(ctx, request)
+	if !s.replica.IsLeader() {
+		return callOwnLeader(s.peers, s.shard).ReadRevisions(ctx, request)
 	}
 	s.contactTime.Store(new(time.Now()))
-	state := s.member.Store.State()
+	state := s.store.State()
 	revisions := map[traffic.Epoch]uint64{}
 	for entry := range state.Feed.From(max(traffic.Epoch(request.First), state.Cutoff)).All() {
 		if int64(entry.Epoch) <= request.Last {
@@ -117,12 +120,12 @@ func (s *Service) ReadRevisions(ctx context.Context, request *peerpb.EpochRange)
 
 // callOwnLeader returns the client with which a follower forwards a call, since its caller may have no link to the leader.
 // Each further hop reaches a later term, so a call cannot loop.
-func callOwnLeader(self *member.Member) peerpb.CoordinatorClient {
+func callOwnLeader(peers Peers, shard int) peerpb.CoordinatorClient {
 	return peer.NewClient(func(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
-		leader, isFound := self.FindOwnLeader()
+		leader, isFound := peers.FindOwnLeader()
 		if !isFound {
-			return fmt.Errorf("%w of shard %d", errortype.ErrNotLeader, self.Shard)
+			return fmt.Errorf("%w of shard %d", errortype.ErrNotLeader, shard)
 		}
-		return self.NewTransport(leader.PeerAddress)(member.RequireShard(ctx, self.Shard), method, request, reply, options...)
+		return peers.NewTransport(leader.PeerAddress)(member.RequireShard(ctx, shard), method, request, reply, options...)
 	})
 }

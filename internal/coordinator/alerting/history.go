@@ -10,7 +10,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -27,11 +26,16 @@ const (
 const windowVersion, provisionalVersion, finalVersion = 0, 1, 2
 
 // firingHistory implements alert.History in the first shard's store.
-type firingHistory struct{ member *member.Member }
+type firingHistory struct {
+	store *store.Store
+	clock Clock
+	log   Log
+	peers Peers
+}
 
 // findFirstID returns a lower bound of the IDs of the firings that are within their retention.
 func (s firingHistory) findFirstID() string {
-	return fmt.Sprintf("%010d", max(s.member.ReadClock().Add(-alert.HistoryRetention).Unix(), 0))
+	return fmt.Sprintf("%010d", max(s.clock.ReadClock().Add(-alert.HistoryRetention).Unix(), 0))
 }
 
 // StoreFirings implements alert.History, on the leader of the first shard.
@@ -58,7 +62,7 @@ func (s firingHistory) StoreFirings(ctx context.Context, alerts []alert.Alert, v
 	if err = errors.Join(err, encodeErr); err != nil {
 		return err
 	}
-	return s.member.ProposeCommand(ctx, command)
+	return s.log.ProposeCommand(ctx, command)
 }
 
 // ReadFirings implements alert.History.
@@ -67,14 +71,14 @@ func (s firingHistory) ReadFirings(ctx context.Context, selection alert.FiringQu
 	if err != nil {
 		return nil, err
 	}
-	return peer.DecodeJSON[[]alert.Alert](s.member.ReadShard(catalog.FirstShard).ListFirings(ctx, request))
+	return peer.DecodeJSON[[]alert.Alert](s.peers.ReadShard(catalog.FirstShard).ListFirings(ctx, request))
 }
 
 // ListFirings implements peerpb.CoordinatorServer.
 func (s firingHistory) ListFirings(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
 	selection, err := peer.DecodeJSON[alert.FiringQuery](request, nil)
 	if err == nil {
-		_, err = s.member.ReadState(ctx)
+		_, err = s.log.ReadState(ctx)
 	}
 	if err == nil && len(selection.IDs) == 0 {
 		selection.IDs, err = s.selectIDs(selection)
@@ -90,9 +94,9 @@ func (s firingHistory) ListFirings(ctx context.Context, request *peerpb.JSON) (*
 	var records []record
 	for _, id := range selection.IDs {
 		var found record
-		data, err := s.member.Store.ReadFiring(id)
+		data, err := s.store.ReadFiring(id)
 		if data != nil {
-			found.Evidence, err = s.member.Store.ReadFiring(id + evidenceSuffix)
+			found.Evidence, err = s.store.ReadFiring(id + evidenceSuffix)
 			err = errors.Join(err, json.Unmarshal(data, &found.Alert))
 			records = append(records, found)
 		}
@@ -105,7 +109,7 @@ func (s firingHistory) ListFirings(ctx context.Context, request *peerpb.JSON) (*
 
 func (s firingHistory) selectIDs(selection alert.FiringQuery) (ids []string, _ error) {
 	const afterEveryID = "~"
-	err := s.member.Store.ScanFirings(s.findFirstID(), cmp.Or(selection.Before, afterEveryID), func(id string, data []byte) bool {
+	err := s.store.ScanFirings(s.findFirstID(), cmp.Or(selection.Before, afterEveryID), func(id string, data []byte) bool {
 		var record struct{ Rule, Key string }
 		if !strings.HasSuffix(id, evidenceSuffix) && json.Unmarshal(data, &record) == nil &&
 			cmp.Or(selection.Rule, record.Rule) == record.Rule && cmp.Or(selection.Key, record.Key) == record.Key {

@@ -12,7 +12,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -26,7 +25,11 @@ const (
 
 // MinuteLister lists the revisions at which this shard's history has the minutes of the last day.
 type MinuteLister struct {
-	member *member.Member
+	shard   int
+	store   *store.Store
+	clock   Clock
+	replica Replica
+	peers   Peers
 
 	mutex sync.Mutex
 	// previous is the state of the last listing, or nil.
@@ -47,18 +50,21 @@ type listedMinute struct {
 }
 
 // NewMinuteLister returns the handler of self.
-func NewMinuteLister(self *member.Member) *MinuteLister {
-	return &MinuteLister{member: self, minutes: map[traffic.Epoch]*listedMinute{}}
+func NewMinuteLister(dependencies Dependencies) *MinuteLister {
+	return &MinuteLister{
+		shard: dependencies.Shard, store: dependencies.Store, clock: dependencies.Clock, replica: dependencies.Replica, peers: dependencies.Peers,
+		minutes: map[traffic.Epoch]*listedMinute{},
+	}
 }
 
 // ReadMinuteRevisions implements peerpb.CoordinatorServer.
 func (l *MinuteLister) ReadMinuteRevisions(ctx context.Context, request *emptypb.Empty) (*peerpb.MinuteRevisions, error) {
-	if !l.member.IsLeader() {
-		return callOwnLeader(l.member).ReadMinuteRevisions(ctx, request)
+	if !l.replica.IsLeader() {
+		return callOwnLeader(l.peers, l.shard).ReadMinuteRevisions(ctx, request)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	state, now := l.member.Store.State(), l.member.ReadClock()
+	state, now := l.store.State(), l.clock.ReadClock()
 	first := history.FindMinute(traffic.EpochAt(now) - alert.ScanEpochCount).First
 	maps.DeleteFunc(l.minutes, func(minute traffic.Epoch, _ *listedMinute) bool { return minute < first })
 	if l.previous == nil {
@@ -121,7 +127,7 @@ func (l *MinuteLister) refreshMinute(listed *listedMinute, minute traffic.Epoch,
 		return nil
 	}
 	listed.isRecorded, listed.feedRevision, listed.expiredCount = false, feedRevision, expiredCount
-	db := l.member.Store.HistoryDB()
+	db := l.store.HistoryDB()
 	for unit := range history.ScanUnits(entries, state.Cutoff) {
 		if isRecorded, err := unit.IsRecorded(db); !isRecorded {
 			return err

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -35,26 +36,30 @@ const (
 // cluster implements alert.Cluster.
 type cluster struct {
 	*catalogsync.CustomerCache
-	member *member.Member
+	shard      int
+	store      *store.Store
+	replica    Replica
+	membership Membership
 }
 
-func (c cluster) ReadCatalog() *catalog.Catalog { return c.member.Store.State().Catalog }
+func (c cluster) ReadCatalog() *catalog.Catalog { return c.store.State().Catalog }
 
 func (c cluster) IdentifySender() alert.Sender {
-	return alert.Sender{ClusterID: c.member.ClusterID(), Shard: c.member.Shard, Generation: c.member.Node.Generation()}
+	return alert.Sender{ClusterID: c.membership.ClusterID(), Shard: c.shard, Generation: c.replica.Generation()}
 }
 
 func (c cluster) LoadCustomers() (*customer.Map, error) {
 	return c.LoadNames(c.ReadCatalog().NewestSchema())
 }
 
-// pollRelays exchanges standing queries for reports with every coordinator, while self leads.
-func pollRelays(ctx context.Context, self *member.Member, manager *alert.Manager) {
+// pollRelays exchanges standing queries for reports with every coordinator, while this coordinator leads.
+func (s *Service) pollRelays(ctx context.Context) {
+	manager := s.Manager
 	for ctx.Err() == nil {
-		leadership, leadershipChanged := self.Node.Leadership()
+		leadership, leadershipChanged := s.replica.Leadership()
 		isCompiled := manager.HasCompiledRules()
 		queries := manager.StandingQueries()
-		shards := listShards(self)
+		shards := listShards(s.store.State().Catalog)
 		pollContext, cancel := context.WithCancel(ctx)
 		var pollers sync.WaitGroup
 		var shardMapDue <-chan time.Time
@@ -62,7 +67,7 @@ func pollRelays(ctx context.Context, self *member.Member, manager *alert.Manager
 			for _, shard := range shards {
 				for _, relay := range shard.Members {
 					poll := &peerpb.StandingPoll{Term: leadership.Term, Queries: queries}
-					pollers.Go(func() { pollRelay(pollContext, self, manager, shard, relay, poll) })
+					pollers.Go(func() { s.pollRelay(pollContext, shard, relay, poll) })
 				}
 			}
 			shardMapDue = time.Tick(shardMapInterval)
@@ -74,7 +79,7 @@ func pollRelays(ctx context.Context, self *member.Member, manager *alert.Manager
 			case <-leadershipChanged:
 			case <-manager.QueriesChanged:
 			case <-shardMapDue:
-				isCurrent = reflect.DeepEqual(shards, listShards(self))
+				isCurrent = reflect.DeepEqual(shards, listShards(s.store.State().Catalog))
 			}
 		}
 		cancel()
@@ -82,8 +87,7 @@ func pollRelays(ctx context.Context, self *member.Member, manager *alert.Manager
 	}
 }
 
-func listShards(self *member.Member) (shards []catalog.Shard) {
-	current := self.Store.State().Catalog
+func listShards(current *catalog.Catalog) (shards []catalog.Shard) {
 	for _, number := range current.ShardNumbers() {
 		shards = append(shards, current.Shard(number))
 	}
@@ -92,20 +96,20 @@ func listShards(self *member.Member) (shards []catalog.Shard) {
 
 // pollRelay repeats poll until ctx ends.
 // While a relay of another shard is unreachable, the other members of that shard forward the poll.
-func pollRelay(ctx context.Context, self *member.Member, manager *alert.Manager, shard catalog.Shard, relay catalog.Member, poll *peerpb.StandingPoll) {
-	defer manager.SetRelayStatus(relay.Name, nil)
+func (s *Service) pollRelay(ctx context.Context, shard catalog.Shard, relay catalog.Member, poll *peerpb.StandingPoll) {
+	defer s.Manager.SetRelayStatus(relay.Name, nil)
 	ctx = member.RequireShard(ctx, shard.Number)
-	client := peer.NewClient(self.NewTransport(relay.PeerAddress))
-	if relay.Name == self.Name {
-		client = peer.NewClient(self.Local)
+	client := peer.NewClient(s.peers.NewTransport(relay.PeerAddress))
+	if relay.Name == s.name {
+		client = s.peers.CallShard(s.shard)
 	}
 	var forwarderAddresses []string
 	for _, other := range shard.Members {
-		if other.Name != relay.Name && shard.Number != self.Shard {
+		if other.Name != relay.Name && shard.Number != s.shard {
 			forwarderAddresses = append(forwarderAddresses, other.PeerAddress)
 		}
 	}
-	forwarders := peer.NewClient(self.NewTransport(forwarderAddresses...))
+	forwarders := peer.NewClient(s.peers.NewTransport(forwarderAddresses...))
 	retryDelay := pollRetryDelay
 	if poll.Queries == nil {
 		retryDelay = removalRetryDelay
@@ -129,22 +133,22 @@ func pollRelay(ctx context.Context, self *member.Member, manager *alert.Manager,
 				confirmedAt = time.Now()
 			}
 			canForward := len(forwarderAddresses) > 0
-			manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard.Number, Err: err, MayLead: canForward && time.Since(confirmedAt) > leaderTimeout})
+			s.Manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard.Number, Err: err, MayLead: canForward && time.Since(confirmedAt) > leaderTimeout})
 			listedAt, isForwarded = time.Time{}, canForward && !isForwarded
 			wait.Sleep(ctx, retryDelay)
 			continue
 		}
-		isForwarded, confirmedAt = isForwarded && !self.MayBeReachable(relay), time.Now()
+		isForwarded, confirmedAt = isForwarded && !s.reports.MayBeReachable(relay), time.Now()
 		if poll.Queries == nil {
 			wait.Sleep(ctx, removalInterval)
 			continue
 		}
 		if request.ListsUnsupported {
-			manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard.Number, UnsupportedEdges: batch.GetUnsupportedEdgeIds()})
+			s.Manager.SetRelayStatus(relay.Name, &alert.RelayStatus{Shard: shard.Number, UnsupportedEdges: batch.GetUnsupportedEdgeIds()})
 			listedAt = start
 		}
 		poll.Cursor = batch.GetCursor()
-		manager.AddReports(batch.GetReports(), self.ReadClock())
+		s.Manager.AddReports(batch.GetReports(), s.clock.ReadClock())
 		wait.Sleep(ctx, minPollInterval-time.Since(start))
 	}
 }
@@ -160,10 +164,10 @@ func hasOtherLeader(ctx context.Context, members peerpb.CoordinatorClient, name 
 // ForwardStandingPoll implements peerpb.CoordinatorServer. It passes a poll to another member of this shard.
 func (s *Service) ForwardStandingPoll(ctx context.Context, request *peerpb.ForwardedStandingPoll) (*peerpb.StandingBatch, error) {
 	var addresses []string
-	for _, relay := range s.member.DescribeOwnShard().Members {
+	for _, relay := range s.membership.DescribeOwnShard().Members {
 		if relay.Name == request.GetMember() {
 			addresses = append(addresses, relay.PeerAddress)
 		}
 	}
-	return peer.NewClient(s.member.NewTransport(addresses...)).PollStanding(member.RequireShard(ctx, s.member.Shard), request.GetPoll())
+	return peer.NewClient(s.peers.NewTransport(addresses...)).PollStanding(member.RequireShard(ctx, s.shard), request.GetPoll())
 }

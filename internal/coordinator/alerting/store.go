@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -16,27 +15,27 @@ import (
 
 // blobStore implements alert.Store with one blob of a shard.
 type blobStore struct {
-	member *member.Member
-	shard  int
-	name   string
+	peers Peers
+	shard int
+	name  string
 }
 
 func (s blobStore) LoadAlerts(ctx context.Context) (alert.Records, error) {
-	blob, err := s.member.ReadShard(s.shard).ReadBlob(ctx, &peerpb.BlobName{Name: s.name})
+	blob, err := s.peers.ReadShard(s.shard).ReadBlob(ctx, &peerpb.BlobName{Name: s.name})
 	return alert.Records{Version: blob.GetVersion(), Head: blob.GetData(), Parts: blob.GetParts()}, err
 }
 
 func (s blobStore) StoreAlerts(ctx context.Context, change alert.Records) error {
-	_, err := s.member.CallShard(s.shard).WriteBlob(ctx, &peerpb.Blob{Name: s.name, Version: change.Version, Data: change.Head, Parts: change.Parts})
+	_, err := s.peers.CallShard(s.shard).WriteBlob(ctx, &peerpb.Blob{Name: s.name, Version: change.Version, Data: change.Head, Parts: change.Parts})
 	return err
 }
 
 // ReadBlob implements peerpb.CoordinatorServer.
 func (s *Service) ReadBlob(ctx context.Context, request *peerpb.BlobName) (*peerpb.Blob, error) {
-	if _, err := s.member.ReadState(ctx); err != nil {
+	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
-	blob, err := s.member.Store.ReadBlobWithParts(request.Name)
+	blob, err := s.store.ReadBlobWithParts(request.Name)
 	return &peerpb.Blob{Name: blob.Name, Version: blob.Version, Data: blob.Data, Parts: blob.Parts}, err
 }
 
@@ -44,7 +43,7 @@ func (s *Service) ReadBlob(ctx context.Context, request *peerpb.BlobName) (*peer
 func (s *Service) WriteBlob(ctx context.Context, blob *peerpb.Blob) (*emptypb.Empty, error) {
 	command, err := store.EncodeBlob(store.Blob{Name: blob.Name, Version: blob.Version, Data: blob.Data, Parts: blob.Parts})
 	if err == nil {
-		err = s.member.ProposeCommand(ctx, command)
+		err = s.log.ProposeCommand(ctx, command)
 	}
 	if errors.Is(err, store.ErrBlobVersion) {
 		err = fmt.Errorf("%w: %w", errortype.ErrConflict, err)

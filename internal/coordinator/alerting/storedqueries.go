@@ -6,8 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
@@ -17,12 +15,12 @@ const queriesBlobName = "standing-queries"
 
 // persistQueries stores the queries of relay while self leads its shard, until ctx ends. A leader that
 // has restarted while the first shard is unreachable gives the stored ones to its edges.
-func persistQueries(ctx context.Context, self *member.Member, relay *ingest.Relay) {
-	self.RepeatAsLeader(ctx, "store standing queries", time.Second, alertStepTimeout, func(ctx context.Context) error {
-		if !self.IsLeader() {
+func (s *Service) persistQueries(ctx context.Context) {
+	s.tasks.RepeatAsLeader(ctx, "store standing queries", time.Second, alertStepTimeout, func(ctx context.Context) error {
+		if !s.replica.IsLeader() {
 			return nil
 		}
-		blob, err := self.Store.ReadBlob(queriesBlobName)
+		blob, err := s.store.ReadBlob(queriesBlobName)
 		if err != nil {
 			return err
 		}
@@ -33,7 +31,7 @@ func persistQueries(ctx context.Context, self *member.Member, relay *ingest.Rela
 				return err
 			}
 		}
-		current := relay.RestoreQueries(stored)
+		current := s.relay.RestoreQueries(stored)
 		if current.GetVersion() == stored.GetVersion() {
 			return nil
 		}
@@ -45,6 +43,6 @@ func persistQueries(ctx context.Context, self *member.Member, relay *ingest.Rela
 		if err != nil {
 			return err
 		}
-		return self.ProposeCommand(ctx, command)
+		return s.log.ProposeCommand(ctx, command)
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
@@ -26,16 +25,16 @@ const (
 
 // PrepareBoundaries does, late in each epoch, the work that the summaries of the next boundary
 // would otherwise start and then compete with. See journal/coordinator-speed.md.
-func PrepareBoundaries(ctx context.Context, self *member.Member) {
+func PrepareBoundaries(ctx context.Context, tasks Tasks, clock Clock, replica Replica) {
 	var preparedEpoch traffic.Epoch
 	wasLeader := false
 	previousBytes := readHeap().allocatedBytes
-	self.RepeatOnChange(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(ctx context.Context) error {
-		if epoch := traffic.EpochAt(self.ReadClock().Add(preparationLeadTime)); epoch != preparedEpoch {
+	tasks.RepeatOnChange(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(ctx context.Context) error {
+		if epoch := traffic.EpochAt(clock.ReadClock().Add(preparationLeadTime)); epoch != preparedEpoch {
 			preparedEpoch = epoch
-			self.Node.Checkpoint()
+			replica.Checkpoint()
 			wait.Sleep(ctx, checkpointDuration)
-			isLeader := self.IsLeader()
+			isLeader := replica.IsLeader()
 			if wasLeader && !isLeader {
 				// A follower allocates too little to collect soon. The first collection empties the pools.
 				runtime.GC()

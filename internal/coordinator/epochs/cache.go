@@ -10,7 +10,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -27,7 +26,9 @@ const maxRebuildCount = 2
 type Cache struct {
 	Validator Validator
 
-	member    *member.Member
+	shard     int
+	store     *store.Store
+	replica   Replica
 	rosters   *Rosters
 	estimates *Estimates
 	progress  *Progress
@@ -72,7 +73,7 @@ func newEntry(state *store.State, epoch traffic.Epoch, roster *aggregate.Roster,
 func (c *Cache) findEntry(state *store.State, epoch traffic.Epoch) *epochEntry {
 	createEntry := func() *epochEntry {
 		c.estimates.lastLoads.prune(state)
-		roster := c.rosters.LoadRoster(state.Catalog, c.member.Shard, epoch)
+		roster := c.rosters.LoadRoster(state.Catalog, c.shard, epoch)
 		return newEntry(state, epoch, roster, c.estimates.NewLoadEstimator(epoch))
 	}
 	if epoch <= state.HighestEpoch {
@@ -99,7 +100,7 @@ func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic
 	for edge := range roaring.Values(index.Conflicts) {
 		reports = append(reports, aggregate.Report{Edge: traffic.EdgeID(edge), IsConflicted: true})
 	}
-	err := c.member.Store.ReadSummaries(epoch, coverage.SubtractEdges(index.Stored, entry.added), func(edge traffic.EdgeID, data []byte) error {
+	err := c.store.ReadSummaries(epoch, coverage.SubtractEdges(index.Stored, entry.added), func(edge traffic.EdgeID, data []byte) error {
 		parsed, err := c.Validator.parseStored(epoch, edge, data, customers)
 		if err != nil {
 			return fmt.Errorf("the stored summary of edge %d for epoch %d: %w", edge, epoch, err)
@@ -109,7 +110,7 @@ func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic
 		return nil
 	})
 	if errors.Is(err, store.ErrNotFound) {
-		return NewExpiredError(epoch, max(c.member.Store.State().Cutoff, epoch+1))
+		return NewExpiredError(epoch, max(c.store.State().Cutoff, epoch+1))
 	} else if err != nil {
 		return err
 	}
@@ -122,8 +123,8 @@ func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic
 
 // evictEntries drops the least recently used entries that exceed the limits, and returns the size of the rest.
 func (c *Cache) evictEntries() (retainedBytes int64) {
-	newest := c.progress.FindNewestEpoch(c.member.Store.State())
-	isLeader := c.member.IsLeader()
+	newest := c.progress.FindNewestEpoch(c.store.State())
+	isLeader := c.replica.IsLeader()
 	if !isLeader {
 		c.Validator.clear()
 	}

@@ -4,8 +4,6 @@ package epochs
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 )
 
 // Service joins the parts that other packages read. Each depends only on those before it, and is safe for concurrent use.
@@ -17,16 +15,24 @@ type Service struct {
 	*Cache
 }
 
-// NewService returns the service of self's shard. cacheBytes limits the memory of the merged epochs.
-func NewService(self *member.Member, cacheBytes int64, registerer prometheus.Registerer) *Service {
-	rosters, estimates := &Rosters{}, &Estimates{member: self, store: self.Store, search: loadSearch{semaphore: make(chan struct{}, 1)}}
-	progress := &Progress{member: self, rosters: rosters, updated: make(chan struct{})}
+// NewService returns the service of one shard. cacheBytes limits the memory of the merged epochs.
+func NewService(dependencies Dependencies, cacheBytes int64, registerer prometheus.Registerer) *Service {
+	rosters := &Rosters{}
+	estimates := &Estimates{
+		shard: dependencies.Shard, peers: dependencies.Peers, store: dependencies.Store,
+		search: loadSearch{semaphore: make(chan struct{}, 1)},
+	}
+	progress := &Progress{
+		shard: dependencies.Shard, store: dependencies.Store, clock: dependencies.Clock, replica: dependencies.Replica, tasks: dependencies.Tasks,
+		rosters: rosters, updated: make(chan struct{}),
+	}
 	cache := &Cache{
-		member: self, rosters: rosters, estimates: estimates, progress: progress,
+		shard: dependencies.Shard, store: dependencies.Store, replica: dependencies.Replica,
+		rosters: rosters, estimates: estimates, progress: progress,
 		byteLimit: cacheBytes, rebuildSlots: make(chan struct{}, maxRebuildCount),
 	}
 	registerer.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "sketchmon_coordinator_cache_bytes", Help: "Approximate memory of the merged epochs."},
 		func() float64 { return float64(cache.evictEntries()) }))
-	return &Service{rosters, estimates, progress, cache}
+	return &Service{Rosters: rosters, Estimates: estimates, Progress: progress, Cache: cache}
 }

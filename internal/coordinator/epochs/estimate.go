@@ -7,7 +7,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -37,8 +36,9 @@ func describeLoad(epoch traffic.Epoch, whole *summary.Summary) edgeLoad {
 
 // Estimates gives the loads of missing edges, from their other summaries.
 type Estimates struct {
-	member    *member.Member
+	shard     int
 	store     *store.Store
+	peers     Peers
 	lastLoads lastLoads
 	search    loadSearch
 }
@@ -115,7 +115,7 @@ func (e *Estimates) hasMovedAway(id traffic.EdgeID, first, end traffic.Epoch) bo
 		return false
 	}
 	for epoch, wasOwned := first, false; epoch < end; epoch++ {
-		if owner, _ := current.FindOwner(id, epoch); owner == e.member.Shard {
+		if owner, _ := current.FindOwner(id, epoch); owner == e.shard {
 			wasOwned = true
 		} else if wasOwned {
 			return true

@@ -16,25 +16,25 @@ func (c *Cache) loadHistoryEpoch(ctx context.Context, state *store.State, epoch 
 	if epoch >= state.Cutoff {
 		return c.LoadAggregate(ctx, state, epoch)
 	}
-	roster := c.rosters.LoadRoster(state.Catalog, c.member.Shard, epoch)
+	roster := c.rosters.LoadRoster(state.Catalog, c.shard, epoch)
 	return newEntry(state, epoch, roster, c.estimates.NewLoadEstimator(epoch)).Aggregate, nil
 }
 
 // NewHistoryReader returns a reader of this shard's history, with the rosters and customer maps of current.
 func (c *Cache) NewHistoryReader(current *catalog.Catalog) *history.Reader {
-	state, described := c.member.Store.State(), describeCatalog(current, c.member.Shard)
+	state, described := c.store.State(), describeCatalog(current, c.shard)
 	return &history.Reader{
 		Feed: state.Feed, Cutoff: state.Cutoff,
-		DB: c.member.Store.HistoryDB(),
+		DB: c.store.HistoryDB(),
 		LoadEpoch: func(ctx context.Context, epoch traffic.Epoch) (history.Source, error) {
-			return c.loadHistoryEpoch(ctx, c.member.Store.State(), epoch)
+			return c.loadHistoryEpoch(ctx, c.store.State(), epoch)
 		},
-		HasSummaries: func(epoch traffic.Epoch) bool { return epoch >= c.member.Store.State().Cutoff },
+		HasSummaries: func(epoch traffic.Epoch) bool { return epoch >= c.store.State().Cutoff },
 		LoadRoster: func(epochs history.Range) *aggregate.Roster {
-			return c.rosters.LoadRangeRoster(current, c.member.Shard, epochs)
+			return c.rosters.LoadRangeRoster(current, c.shard, epochs)
 		},
 		ListLateEdges:   described.ListLateEdges,
-		HasDelayedMap:   func(epochs history.Range) bool { return c.delayedMaps.overlaps(epochs, c.member.Store.ReadChanges) },
+		HasDelayedMap:   func(epochs history.Range) bool { return c.delayedMaps.overlaps(epochs, c.store.ReadChanges) },
 		RecoveryVersion: current.RecoveryVersion(),
 		HasCustomerMap:  described.HasCustomerMap,
 	}

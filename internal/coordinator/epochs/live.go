@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/phase"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -19,7 +18,10 @@ const pacingInterval = 100 * time.Millisecond
 // Merger merges summaries as they are committed while this coordinator leads, so that
 // an answer is ready soon after the last one. A follower merges only what a query needs.
 type Merger struct {
-	member           *member.Member
+	store            *store.Store
+	clock            Clock
+	replica          Replica
+	tasks            Tasks
 	cache            *Cache
 	progress         *Progress
 	seconds          prometheus.Observer
@@ -30,25 +32,31 @@ type Merger struct {
 }
 
 // NewMerger returns the merger of the live epochs in cache.
-func NewMerger(cache *Cache, registerer prometheus.Registerer) *Merger {
-	return &Merger{member: cache.member, cache: cache, progress: cache.progress, seconds: promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
-		Name: "sketchmon_coordinator_merge_seconds", Help: "Time to merge the newly stored summaries of a live epoch.",
-		Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
-	}), merged: phase.Counter{Timer: phase.NewTimer(registerer, phase.Merge)}, answered: phase.Counter{Timer: phase.NewTimer(registerer, phase.Answer)}}
+func NewMerger(dependencies Dependencies, cache *Cache, registerer prometheus.Registerer) *Merger {
+	return &Merger{
+		store: dependencies.Store, clock: dependencies.Clock, replica: dependencies.Replica, tasks: dependencies.Tasks,
+		cache: cache, progress: cache.progress,
+		seconds: promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
+			Name: "sketchmon_coordinator_merge_seconds", Help: "Time to merge the newly stored summaries of a live epoch.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
+		}),
+		merged:   phase.Counter{Timer: phase.NewTimer(registerer, phase.Merge)},
+		answered: phase.Counter{Timer: phase.NewTimer(registerer, phase.Answer)},
+	}
 }
 
 // Run returns when ctx ends.
 func (m *Merger) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		watch := m.member.NewWatch()
-		if !m.member.IsLeader() {
+		watch := m.tasks.NewWatch()
+		if !m.replica.IsLeader() {
 			clear(m.summed[:])
 			m.progress.signalUpdate()
 			m.cache.evictEntries()
 			watch.IgnoreStore().Wait(ctx, ReportingDeadline)
 			continue
 		}
-		waitContext, cancel := context.WithTimeout(ctx, m.mergeRound(m.member.Store.State()))
+		waitContext, cancel := context.WithTimeout(ctx, m.mergeRound(m.store.State()))
 		watch.Wait(waitContext, 0, StragglerDeadline)
 		cancel()
 	}
@@ -76,7 +84,7 @@ func (m *Merger) mergeRound(state *store.State) (timeout time.Duration) {
 			m.progress.signalUpdate()
 			if epoch == newest {
 				_ = entry.UpdateRunningSums()
-				m.merged.Advance(epoch, m.member.ReadClock(), int(state.Epoch(epoch).Stored.GetCardinality()))
+				m.merged.Advance(epoch, m.clock.ReadClock(), int(state.Epoch(epoch).Stored.GetCardinality()))
 			}
 			m.seconds.Observe(time.Since(start).Seconds())
 		}
@@ -92,7 +100,7 @@ func (m *Merger) mergeRound(state *store.State) (timeout time.Duration) {
 	}
 	if isReported {
 		m.progress.readyEpoch.Store(int64(newest))
-		m.answered.Advance(newest, m.member.ReadClock(), 1)
+		m.answered.Advance(newest, m.clock.ReadClock(), 1)
 	}
 	m.progress.signalUpdate()
 	m.cache.evictEntries()

@@ -10,7 +10,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -21,7 +20,11 @@ import (
 
 // Loads reads the totals of this shard's edges from their summaries. It is safe for concurrent use.
 type Loads struct {
-	member   *member.Member
+	shard    int
+	store    *store.Store
+	replica  Replica
+	log      Log
+	tasks    Tasks
 	rosters  *Rosters
 	progress *Progress
 	cache    *Cache
@@ -32,8 +35,11 @@ type Loads struct {
 }
 
 // NewLoads returns the loads of cache's shard.
-func NewLoads(cache *Cache) *Loads {
-	return &Loads{member: cache.member, rosters: cache.rosters, progress: cache.progress, cache: cache, byEpoch: map[epochDirection]epochLoads{}}
+func NewLoads(dependencies Dependencies, cache *Cache) *Loads {
+	return &Loads{
+		shard: dependencies.Shard, store: dependencies.Store, replica: dependencies.Replica, log: dependencies.Log, tasks: dependencies.Tasks,
+		rosters: cache.rosters, progress: cache.progress, cache: cache, byEpoch: map[epochDirection]epochLoads{},
+	}
 }
 
 type epochDirection struct {
@@ -50,7 +56,7 @@ type epochLoads struct {
 
 // ReadRegionLoads implements peerpb.CoordinatorServer.
 func (l *Loads) ReadRegionLoads(ctx context.Context, request *peerpb.EpochRange) (*peerpb.JSON, error) {
-	state, err := l.member.ReadState(ctx)
+	state, err := l.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +79,7 @@ func (l *Loads) sumRegionLoads(state *store.State, epoch traffic.Epoch, directio
 	if cached, exists := l.byEpoch[epochDirection{epoch, direction}]; exists && cached.revision >= revision && cached.catalogVersion >= state.Catalog.ClosedEpochVersion() {
 		return cached.regions, nil
 	}
-	roster := l.rosters.LoadRoster(state.Catalog, l.member.Shard, epoch)
+	roster := l.rosters.LoadRoster(state.Catalog, l.shard, epoch)
 	loads, err := l.buildEdgeLoads(state, epoch, direction, roster.ListEdges(aggregate.Scope{}))
 	if errors.Is(err, store.ErrNotFound) {
 		return nil, nil
@@ -90,11 +96,11 @@ func (l *Loads) sumRegionLoads(state *store.State, epoch traffic.Epoch, directio
 
 // PrecomputeLoads spares the first fleet view of ingress a scan of every retained summary. Only the leader does so.
 func (l *Loads) PrecomputeLoads(ctx context.Context) {
-	l.member.RepeatOnChange(ctx, "sum region loads", time.Second, traffic.EpochDuration, func(ctx context.Context) error {
-		if !l.member.IsLeader() {
+	l.tasks.RepeatOnChange(ctx, "sum region loads", time.Second, traffic.EpochDuration, func(ctx context.Context) error {
+		if !l.replica.IsLeader() {
 			return nil
 		}
-		state := l.member.Store.State()
+		state := l.store.State()
 		newest := l.progress.FindNewestEpoch(state)
 		for _, epoch := range state.StoredEpochs() {
 			if epoch < newest && epoch > newest-api.MaxLoadEpochCount && ctx.Err() == nil && !l.progress.ShouldDeferWork() {
@@ -109,15 +115,15 @@ func (l *Loads) PrecomputeLoads(ctx context.Context) {
 
 // ReadEdgeLoads implements peerpb.CoordinatorServer.
 func (l *Loads) ReadEdgeLoads(ctx context.Context, request *peerpb.RegionEpoch) (*peerpb.JSON, error) {
-	state, err := l.member.ReadState(ctx)
+	state, err := l.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
 	epoch := traffic.Epoch(request.Epoch)
-	edges := l.rosters.LoadRoster(state.Catalog, l.member.Shard, epoch).ListEdges(aggregate.Scope{Region: request.Region})
+	edges := l.rosters.LoadRoster(state.Catalog, l.shard, epoch).ListEdges(aggregate.Scope{Region: request.Region})
 	loads, err := l.buildEdgeLoads(state, epoch, traffic.Direction(request.Direction), edges)
 	if epoch < state.Cutoff || errors.Is(err, store.ErrNotFound) {
-		return nil, NewExpiredError(epoch, l.member.Store.State().Cutoff)
+		return nil, NewExpiredError(epoch, l.store.State().Cutoff)
 	}
 	return peer.EncodeJSON(loads, err)
 }
@@ -145,7 +151,7 @@ func (l *Loads) buildEdgeLoads(state *store.State, epoch traffic.Epoch, directio
 		setLoad(position, parsed)
 	}
 	position := 0
-	return loads, l.member.Store.ReadSummaries(epoch, unread, func(edge traffic.EdgeID, data []byte) error {
+	return loads, l.store.ReadSummaries(epoch, unread, func(edge traffic.EdgeID, data []byte) error {
 		parsed, err := summary.Parse(data)
 		if err != nil {
 			return err

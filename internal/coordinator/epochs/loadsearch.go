@@ -78,7 +78,7 @@ func (e *Estimates) searchLoads(ctx context.Context, ids []traffic.EdgeID) {
 	for _, id := range ids {
 		search.searched[id] = true
 		for _, owner := range current.ListOwners(id, 0) {
-			if owner != e.member.Shard && !e.hasLastLoad(id) {
+			if owner != e.shard && !e.hasLastLoad(id) {
 				idsByShard[owner] = append(idsByShard[owner], id)
 			}
 		}
@@ -88,7 +88,7 @@ func (e *Estimates) searchLoads(ctx context.Context, ids []traffic.EdgeID) {
 		calls.Go(func() {
 			// After an error, the loads stay unknown.
 			if request, err := peer.EncodeJSON(ids, nil); err == nil {
-				loads, _ := peer.DecodeJSON[map[traffic.EdgeID]edgeLoad](e.member.ReadShardWithin(owner, loadSearchTimeout).ReadLastLoads(ctx, request))
+				loads, _ := peer.DecodeJSON[map[traffic.EdgeID]edgeLoad](e.peers.ReadShardWithin(owner, loadSearchTimeout).ReadLastLoads(ctx, request))
 				for id, load := range loads {
 					e.lastLoads.record(id, load)
 				}

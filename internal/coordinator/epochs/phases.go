@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/phase"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -14,25 +13,25 @@ import (
 // maxTimedEpochCount limits the epochs whose recording is timed at once, which omits most of a backlog.
 const maxTimedEpochCount = 6
 
-// NewPhaseTimer returns a loop that times phase.Commit and phase.History from the changes of the store, while self leads.
-func NewPhaseTimer(self *member.Member, registerer prometheus.Registerer) func(context.Context) {
+// NewPhaseTimer returns a loop that times phase.Commit and phase.History from the changes of the store, while this coordinator leads.
+func NewPhaseTimer(dependencies Dependencies, registerer prometheus.Registerer) func(context.Context) {
 	committed, recorded := phase.Counter{Timer: phase.NewTimer(registerer, phase.Commit)}, phase.NewTimer(registerer, phase.History)
 	return func(ctx context.Context) {
 		// firstUnrecorded is 0 until this leader has read the index.
 		var firstUnrecorded traffic.Epoch
 		for ctx.Err() == nil {
-			watch := self.NewWatch()
-			if !self.IsLeader() {
+			watch := dependencies.Tasks.NewWatch()
+			if !dependencies.Replica.IsLeader() {
 				firstUnrecorded = 0
 				watch.IgnoreStore().Wait(ctx)
 				continue
 			}
-			now := self.ReadClock()
+			now := dependencies.Clock.ReadClock()
 			epoch := traffic.EpochAt(now) - 1
-			committed.Advance(epoch, now, int(self.Store.State().Epoch(epoch).Stored.GetCardinality()))
+			committed.Advance(epoch, now, int(dependencies.Store.State().Epoch(epoch).Stored.GetCardinality()))
 			if firstUnrecorded <= epoch {
 				// The recorder reports a failed read.
-				if next, err := history.FindNextEpoch(self.Store.HistoryDB()); err == nil {
+				if next, err := history.FindNextEpoch(dependencies.Store.HistoryDB()); err == nil {
 					for finished := max(firstUnrecorded, next-maxTimedEpochCount); firstUnrecorded > 0 && finished < next; finished++ {
 						recorded.Observe(finished, now, 1)
 					}

@@ -13,12 +13,12 @@ func (r *Recorder) describePolicy(state *store.State) *history.Policy {
 		return nil
 	}
 	newest, _ := state.Catalog.NewestContract()
-	budget := r.member.FindHistoryBudget()
+	budget := r.limits.FindHistoryBudget()
 	return &history.Policy{
 		FindRegionTarget: func(region string) contract.Target {
 			return newest.SelectTargets(state.Catalog.RegionLabels(region)).Region
 		},
 		TargetBytes: budget.TargetBytes, TableBytes: budget.TableBytes, BillingBytes: budget.BillingBytes,
-		MeasureBytes: r.member.Store.HistoryDB().EstimateDiskUsage,
+		MeasureBytes: r.store.HistoryDB().EstimateDiskUsage,
 	}
 }

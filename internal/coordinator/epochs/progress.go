@@ -11,7 +11,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -43,7 +42,11 @@ const liveEpochCount = 2
 
 // Progress states which epochs have ended, have the summaries that are worth waiting for, and are merged.
 type Progress struct {
-	member  *member.Member
+	shard   int
+	store   *store.Store
+	clock   Clock
+	replica Replica
+	tasks   Tasks
 	rosters *Rosters
 	// readyEpoch is the last epoch that Merger found reported and merged.
 	readyEpoch atomic.Int64
@@ -61,7 +64,7 @@ type Progress struct {
 // FindNewestEpoch returns the highest stored epoch that has begun, or -1. A
 // majority of wrong clocks can leave summaries of epochs that are far ahead.
 func (p *Progress) FindNewestEpoch(state *store.State) traffic.Epoch {
-	current := traffic.EpochAt(p.member.ReadClock())
+	current := traffic.EpochAt(p.clock.ReadClock())
 	if state.HighestEpoch <= current {
 		return state.HighestEpoch
 	}
@@ -80,7 +83,7 @@ func isLive(newest, epoch traffic.Epoch) bool {
 // MarkFleetReady records that IsReady holds for epoch on every shard.
 func (p *Progress) MarkFleetReady(epoch traffic.Epoch) {
 	p.recordFleetReady(epoch)
-	p.member.SignalChange()
+	p.tasks.SignalChange()
 }
 
 func (p *Progress) recordFleetReady(epoch traffic.Epoch) {
@@ -91,7 +94,7 @@ func (p *Progress) recordFleetReady(epoch traffic.Epoch) {
 
 // ShouldLimitQueries reports whether summaries have priority: from each boundary until its epoch is ready on every
 // shard, and for recoveryEpochCount epochs after one that was not by ReportingDeadline.
-func (p *Progress) ShouldLimitQueries() bool { return p.shouldLimitQueriesAt(p.member.ReadClock()) }
+func (p *Progress) ShouldLimitQueries() bool { return p.shouldLimitQueriesAt(p.clock.ReadClock()) }
 
 func (p *Progress) shouldLimitQueriesAt(now time.Time) bool {
 	ended := int64(traffic.EpochAt(now) - 1)
@@ -101,7 +104,7 @@ func (p *Progress) shouldLimitQueriesAt(now time.Time) bool {
 
 // ChooseDefaultEpoch returns the newest epoch that is ready on every shard, or past its deadline.
 func (p *Progress) ChooseDefaultEpoch() traffic.Epoch {
-	return p.chooseDefaultEpochAt(p.member.ReadClock())
+	return p.chooseDefaultEpochAt(p.clock.ReadClock())
 }
 
 func (p *Progress) chooseDefaultEpochAt(now time.Time) traffic.Epoch {
@@ -121,7 +124,7 @@ func (p *Progress) IsMerging(now time.Time) bool {
 
 // ShouldDeferWork reports whether bulk work that can wait would delay the newest answer. That
 // includes the part of other shards, since they share this one's machines.
-func (p *Progress) ShouldDeferWork() bool { return p.shouldDeferWorkAt(p.member.ReadClock()) }
+func (p *Progress) ShouldDeferWork() bool { return p.shouldDeferWorkAt(p.clock.ReadClock()) }
 
 func (p *Progress) shouldDeferWorkAt(now time.Time) bool {
 	return ingest.IsNearBoundary(now) || p.IsMerging(now) || p.chooseDefaultEpochAt(now) < traffic.EpochAt(now)-1
@@ -133,8 +136,8 @@ var idleOffsets = []time.Duration{minMergingTime, StragglerDeadline, ReportingDe
 // WaitForIdleTime returns once the newest answer is ready, and the next boundary is idleLeadTime away.
 func (p *Progress) WaitForIdleTime(ctx context.Context) error {
 	for ctx.Err() == nil {
-		watch := p.member.NewWatch().IgnoreStore()
-		if now := p.member.ReadClock(); traffic.EpochAt(now).End().Sub(now) > idleLeadTime && !p.ShouldDeferWork() {
+		watch := p.tasks.NewWatch().IgnoreStore()
+		if now := p.clock.ReadClock(); traffic.EpochAt(now).End().Sub(now) > idleLeadTime && !p.ShouldDeferWork() {
 			break
 		}
 		watch.Wait(ctx, idleOffsets...)
@@ -144,7 +147,7 @@ func (p *Progress) WaitForIdleTime(ctx context.Context) error {
 
 // FindFinishedEpoch returns the newest epoch that is reported in this shard or past its deadline.
 func (p *Progress) FindFinishedEpoch(state *store.State) traffic.Epoch {
-	now := p.member.ReadClock()
+	now := p.clock.ReadClock()
 	epoch := traffic.EpochAt(now) - 1
 	if now.Sub(epoch.End()) < ReportingDeadline && !p.isReported(state, epoch) {
 		return epoch - 1
@@ -156,13 +159,13 @@ func (p *Progress) FindFinishedEpoch(state *store.State) traffic.Epoch {
 // An edge without a summary of the previous epoch has been disconnected for 10 s, and is not awaited.
 // Once epoch is ready, a late summary of the previous epoch does not change the result.
 func (p *Progress) isReported(state *store.State, epoch traffic.Epoch) bool {
-	return p.readyEpoch.Load() == int64(epoch) || p.isReportedAtAge(state, epoch, p.member.ReadClock().Sub(epoch.End()))
+	return p.readyEpoch.Load() == int64(epoch) || p.isReportedAtAge(state, epoch, p.clock.ReadClock().Sub(epoch.End()))
 }
 
 func (p *Progress) isReportedAtAge(state *store.State, epoch traffic.Epoch, age time.Duration) bool {
-	expected := p.rosters.LoadRoster(state.Catalog, p.member.Shard, epoch).Expect(aggregate.Scope{}).IDs
+	expected := p.rosters.LoadRoster(state.Catalog, p.shard, epoch).Expect(aggregate.Scope{}).IDs
 	return hasAwaitedSummaries(expected, state.Epoch(epoch).Stored, state.Epoch(epoch-1).Stored, age, func(edge traffic.EdgeID) bool {
-		return !state.Catalog.IsExpected(p.member.Shard, edge, epoch-1)
+		return !state.Catalog.IsExpected(p.shard, edge, epoch-1)
 	})
 }
 
@@ -196,7 +199,7 @@ func hasAwaitedSummaries(expected, stored, previous *roaring.Bitmap, age time.Du
 // WaitUntilReady returns nil once this coordinator leads and IsReady holds for epoch, even if ctx has ended.
 func (p *Progress) WaitUntilReady(ctx context.Context, epoch traffic.Epoch) error {
 	for {
-		leadership, changed := p.member.Node.Leadership()
+		leadership, changed := p.replica.Leadership()
 		if leadership.IsLeader {
 			return p.waitForUpdates(ctx, func() bool { return p.IsReady(epoch) })
 		}
@@ -215,7 +218,7 @@ func (p *Progress) IsLive(state *store.State, epoch traffic.Epoch) bool {
 
 // CheckEnded returns an error that wraps query.ErrNotFound unless epoch has ended on the shard's clock.
 func (p *Progress) CheckEnded(epoch traffic.Epoch) error {
-	if current := traffic.EpochAt(p.member.ReadClock()); epoch >= current {
+	if current := traffic.EpochAt(p.clock.ReadClock()); epoch >= current {
 		return fmt.Errorf("%w: epoch %d has not ended; the last that has is %d", query.ErrNotFound, epoch, current-1)
 	}
 	return nil
@@ -230,7 +233,7 @@ func (p *Progress) signalUpdate() {
 
 // IsReady reports whether this replica has merged the summaries that epoch waits for. That holds for any epoch in which the shard has no edges.
 func (p *Progress) IsReady(epoch traffic.Epoch) bool {
-	state := p.member.Store.State()
+	state := p.store.State()
 	return p.isReported(state, epoch) && (epoch > p.FindNewestEpoch(state) || p.readyEpoch.Load() >= int64(epoch))
 }
 

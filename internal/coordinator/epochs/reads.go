@@ -39,7 +39,7 @@ func (c *Cache) LoadAggregate(ctx context.Context, state *store.State, epoch tra
 // isPaced it waits for pacedRevision, so that the copies of a live table do not grow with its readers.
 func (c *Cache) reachRevision(ctx context.Context, entry *epochEntry, state *store.State, epoch traffic.Epoch, minRevision uint64, isPaced bool, merge func()) error {
 	isMergedEagerly := func(state *store.State) bool {
-		return isLive(c.progress.FindNewestEpoch(state), epoch) && c.member.IsLeader()
+		return isLive(c.progress.FindNewestEpoch(state), epoch) && c.replica.IsLeader()
 	}
 	// Every live epoch is queried, which does not show that it will be queried after the next two.
 	if !isMergedEagerly(state) {
@@ -49,7 +49,7 @@ func (c *Cache) reachRevision(ctx context.Context, entry *epochEntry, state *sto
 		if entry.pacedRevision.Load() >= minRevision || !isPaced && entry.Revision() >= minRevision {
 			return true
 		}
-		newest := c.member.Store.State()
+		newest := c.store.State()
 		return !isMergedEagerly(newest) || c.findEntry(newest, epoch) != entry || entry.hasFailed.Load()
 	})
 	if err != nil || entry.Revision() >= minRevision {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -35,7 +34,13 @@ const (
 
 // Recorder keeps the shard's history up to date while this coordinator leads, and deletes the summaries that it has recorded.
 type Recorder struct {
-	member    *member.Member
+	shard     int
+	store     *store.Store
+	clock     Clock
+	replica   Replica
+	log       Log
+	tasks     Tasks
+	limits    Limits
 	cache     *Cache
 	progress  *Progress
 	listSpans func() []backfill.Span
@@ -44,15 +49,19 @@ type Recorder struct {
 }
 
 // NewRecorder returns the recorder of the epochs in cache. listSpans is backfill.Scheduler.ListSpans.
-func NewRecorder(cache *Cache, listSpans func() []backfill.Span) *Recorder {
-	return &Recorder{member: cache.member, cache: cache, progress: cache.progress, listSpans: listSpans}
+func NewRecorder(dependencies Dependencies, cache *Cache, listSpans func() []backfill.Span) *Recorder {
+	return &Recorder{
+		shard: dependencies.Shard, store: dependencies.Store, clock: dependencies.Clock, replica: dependencies.Replica,
+		log: dependencies.Log, tasks: dependencies.Tasks, limits: dependencies.Limits,
+		cache: cache, progress: cache.progress, listSpans: listSpans,
+	}
 }
 
 // Run returns when ctx ends.
 func (r *Recorder) Run(ctx context.Context) {
 	writer := &history.Writer{
 		EstimateLoad:    r.cache.estimates.FindLastLoad,
-		Propose:         r.member.ProposeCommand,
+		Propose:         r.log.ProposeCommand,
 		CommandPrefix:   store.EncodeHistory(nil),
 		WaitForIdleTime: r.waitForMerge,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -61,8 +70,8 @@ func (r *Recorder) Run(ctx context.Context) {
 	}
 	var term uint64
 	var electionTime time.Time
-	r.member.RepeatAsLeader(ctx, "record history", historyInterval, writerRunTime, func(ctx context.Context) error {
-		leadership, _ := r.member.Node.Leadership()
+	r.tasks.RepeatAsLeader(ctx, "record history", historyInterval, writerRunTime, func(ctx context.Context) error {
+		leadership, _ := r.replica.Leadership()
 		if !leadership.IsLeader {
 			return nil
 		} else if leadership.Term != term {
@@ -77,10 +86,10 @@ func (r *Recorder) Run(ctx context.Context) {
 			defer cancel()
 			r.signalChanges(ctx, term, changed)
 		})
-		err := writer.Run(ctx, r.member.Store.HistoryDB(), func() (history.Progress, error) {
+		err := writer.Run(ctx, r.store.HistoryDB(), func() (history.Progress, error) {
 			return r.readProgress(ctx, time.Since(electionTime) < reconnectionTime)
 		}, changed)
-		r.member.Node.ReportReadError(err)
+		r.replica.ReportReadError(err)
 		if ctx.Err() != nil || errors.Is(err, history.ErrStaleCommand) {
 			return nil
 		}
@@ -99,8 +108,8 @@ func (r *Recorder) waitForMerge(ctx context.Context) error {
 // signalChanges signals each change that can give history work. It returns once this coordinator no longer leads in term.
 func (r *Recorder) signalChanges(ctx context.Context, term uint64, changed chan struct{}) {
 	for ctx.Err() == nil {
-		watch := r.member.NewWatch()
-		if leadership, _ := r.member.Node.Leadership(); !leadership.IsLeader || leadership.Term != term {
+		watch := r.tasks.NewWatch()
+		if leadership, _ := r.replica.Leadership(); !leadership.IsLeader || leadership.Term != term {
 			return
 		}
 		wait.SendSignal(changed)
@@ -116,14 +125,14 @@ func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progr
 	}
 	// In this order, the state has every summary that precedes a span.
 	spans := r.listSpans()
-	state := r.member.Store.State()
-	progress = describeState(state, r.member.Shard)
-	progress.First, progress.Last = state.Catalog.FindFirstEpoch(r.member.Shard), r.progress.findRecordableEpoch(state)
+	state := r.store.State()
+	progress = describeState(state, r.shard)
+	progress.First, progress.Last = state.Catalog.FindFirstEpoch(r.shard), r.progress.findRecordableEpoch(state)
 	progress.EdgeCount = r.progress.countEdges(state, progress.Last)
 	r.edgeCount.Store(int64(progress.EdgeCount))
 	progress.Backfills, progress.Now = r.selectBackfills(state, spans), time.Now()
 	progress.IsReconnecting = isReconnecting
-	progress.ReportRetention = r.member.FindRetention().Reports
+	progress.ReportRetention = r.limits.FindRetention().Reports
 	// A newer cutoff than that of state would record an epoch without its summaries.
 	progress.LoadEpoch = func(ctx context.Context, epoch traffic.Epoch, isLate bool) (history.Source, error) {
 		return r.loadEpoch(ctx, state, epoch, isLate)
@@ -137,7 +146,7 @@ func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progr
 // so they stop waiting once there are too many. They also do so once a group of at least as many edges is a retention
 // ahead, whose delivery would otherwise pause for space until this span advances. The rest of that backlog is late.
 func (r *Recorder) selectBackfills(state *store.State, spans []backfill.Span) (backfills []history.Range) {
-	retainedCount := int(r.member.FindRetention().Summaries / traffic.EpochDuration)
+	retainedCount := int(r.limits.FindRetention().Summaries / traffic.EpochDuration)
 	for index, span := range spans {
 		isOvertaken := slices.ContainsFunc(spans[index+1:], func(later backfill.Span) bool {
 			return later.EdgeCount >= span.EdgeCount && state.Feed.From(span.First).Before(later.First).Len() > retainedCount
@@ -157,7 +166,7 @@ func (r *Recorder) loadEpoch(ctx context.Context, state *store.State, epoch traf
 		return recordedEpoch{Aggregate: merged}, err
 	}
 	// A backlog bypasses the cache, whose entries and rebuild slots it would take from queries.
-	index, roster := state.Feed.Find(epoch), r.cache.rosters.LoadRoster(state.Catalog, r.member.Shard, epoch)
+	index, roster := state.Feed.Find(epoch), r.cache.rosters.LoadRoster(state.Catalog, r.shard, epoch)
 	estimateLoad := r.cache.estimates.NewLoadEstimator(epoch)
 	if isLate {
 		edges := slices.DeleteFunc(slices.Clone(roster.ListEdges(aggregate.Scope{})), func(edge traffic.Edge) bool {

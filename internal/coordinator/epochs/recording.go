@@ -28,12 +28,12 @@ func computeRecordingDeadline(edgeCount int) time.Duration {
 }
 
 func (p *Progress) countEdges(state *store.State, epoch traffic.Epoch) int {
-	return len(p.rosters.LoadRoster(state.Catalog, p.member.Shard, epoch).ListEdges(aggregate.Scope{}))
+	return len(p.rosters.LoadRoster(state.Catalog, p.shard, epoch).ListEdges(aggregate.Scope{}))
 }
 
 // findRecordableEpoch returns the newest epoch that has every awaited summary, or is past its recording deadline.
 func (p *Progress) findRecordableEpoch(state *store.State) traffic.Epoch {
-	now := p.member.ReadClock()
+	now := p.clock.ReadClock()
 	epoch := traffic.EpochAt(now) - 1
 	if now.Sub(epoch.End()) < computeRecordingDeadline(p.countEdges(state, epoch)) && !p.isReportedAtAge(state, epoch, 0) {
 		return epoch - 1
@@ -43,7 +43,7 @@ func (p *Progress) findRecordableEpoch(state *store.State) traffic.Epoch {
 
 // waitForMerge is WaitForIdleTime, but waits for this shard's newest answer until deadline after the boundary.
 func (p *Progress) waitForMerge(ctx context.Context, deadline time.Duration) error {
-	for p.WaitForIdleTime(ctx) == nil && p.isMergeLateAt(p.member.ReadClock(), deadline) {
+	for p.WaitForIdleTime(ctx) == nil && p.isMergeLateAt(p.clock.ReadClock(), deadline) {
 		wait.Sleep(ctx, readyPollInterval)
 	}
 	return ctx.Err()

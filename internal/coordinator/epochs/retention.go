@@ -16,17 +16,16 @@ const catchUpInterval = 250 * time.Millisecond
 // EnforceRetention makes the leader move the cutoff in each interval of the monotonic clock. limitCutoff can lower each target.
 func (r *Recorder) EnforceRetention(ctx context.Context, interval time.Duration, limitCutoff func(*store.State, traffic.Epoch) (traffic.Epoch, error)) {
 	var policy retentionPolicy
-	self := r.member
-	self.RepeatTask(ctx, "advance the retention cutoff", interval, interval+traffic.EpochDuration, func(ctx context.Context) error {
+	r.tasks.RepeatTask(ctx, "advance the retention cutoff", interval, interval+traffic.EpochDuration, func(ctx context.Context) error {
 		// One command deletes only a few epochs, and a backlog adds them much faster than the clock.
 		for deadline := time.Now().Add(interval); ; {
-			state := self.Store.State()
-			policy.retainedCount = int(self.FindRetention().Summaries / traffic.EpochDuration)
+			state := r.store.State()
+			policy.retainedCount = int(r.limits.FindRetention().Summaries / traffic.EpochDuration)
 			target := policy.chooseCutoff(retentionFacts{
-				cutoff: state.Cutoff, firstEpoch: state.Catalog.FindRetentionStart(self.Shard), currentEpoch: traffic.EpochAt(self.ReadClock()),
+				cutoff: state.Cutoff, firstEpoch: state.Catalog.FindRetentionStart(r.shard), currentEpoch: traffic.EpochAt(r.clock.ReadClock()),
 				storedEpochs: state.StoredEpochs(), now: time.Now(),
 			})
-			if !self.IsLeader() || time.Now().After(deadline) {
+			if !r.replica.IsLeader() || time.Now().After(deadline) {
 				return nil
 			}
 			target, err := limitCutoff(state, target)
@@ -35,12 +34,12 @@ func (r *Recorder) EnforceRetention(ctx context.Context, interval time.Duration,
 			}
 			cutoff, err := r.limitCutoffToWriters(state, target)
 			if err == nil && cutoff > state.Cutoff {
-				err = self.ProposeCommand(ctx, store.EncodeCutoff(cutoff))
+				err = r.log.ProposeCommand(ctx, store.EncodeCutoff(cutoff))
 			}
 			if err != nil {
 				return err
 			}
-			if self.Store.State().Cutoff < state.LimitCutoff(target) {
+			if r.store.State().Cutoff < state.LimitCutoff(target) {
 				wait.Sleep(ctx, min(catchUpInterval, interval))
 			}
 		}
@@ -55,8 +54,8 @@ func (r *Recorder) limitCutoffToWriters(state *store.State, target traffic.Epoch
 		}
 	}
 	// The store waits only for the records of new summaries. A record that a late change has outdated needs them too.
-	progress := describeState(state, r.member.Shard)
-	return progress.FindOutdatedEpoch(r.member.Store.HistoryDB(), state.Cutoff, state.LimitCutoff(target))
+	progress := describeState(state, r.shard)
+	return progress.FindOutdatedEpoch(r.store.HistoryDB(), state.Cutoff, state.LimitCutoff(target))
 }
 
 // retentionPolicy limits the cutoff without the wall clock, so that even a majority of wrong clocks

@@ -23,8 +23,9 @@ import (
 // barrierTimeout is how long a read waits for a quorum, and then for this replica to catch up, before it is refused.
 const barrierTimeout = replica.QuorumTimeout + 500*time.Millisecond
 
-// Member is this coordinator's part in its shard. Its fields do not change once a method
-// has been called, and it is safe for concurrent use.
+// Member is this coordinator's part in its shard. Only the wiring in package coordinator names this type: every
+// other part declares interfaces of the methods that it calls. The fields do not change once a method has been
+// called, and it is safe for concurrent use.
 type Member struct {
 	*Monitor
 	// Name, Shard, IngestAddress and FirstShardPeers are as in the coordinator's configuration.
@@ -97,7 +98,4 @@ func (m *Member) convertReplicaError(cause error) error {
 }
 
 // IsLeader reports whether this coordinator is the leader in the newest term that it has observed.
-func (m *Member) IsLeader() bool {
-	leadership, _ := m.Node.Leadership()
-	return leadership.IsLeader
-}
+func (m *Member) IsLeader() bool { return m.Node.IsLeader() }

@@ -30,8 +30,7 @@ func (r Report) readClock() time.Time { return r.Time().Add(time.Since(r.created
 // Monitor holds the last report of every other coordinator, and derives the
 // shard's clock from them. It is safe for concurrent use.
 type Monitor struct {
-	// ReadLocalClock reads this machine's wall clock alone.
-	ReadLocalClock func() time.Time
+	readLocalClock func() time.Time
 	// shardReports holds the reports of the other members of this shard, however old.
 	shardReports atomic.Pointer[[]Report]
 	// shardCallTimes maps the number of a shard to the time.Time of its last call.
@@ -60,10 +59,13 @@ func (r peerRecord) isFailing() bool { return !r.failingSince.IsZero() }
 
 // NewMonitor returns a monitor without reports. now reads this machine's wall clock.
 func NewMonitor(now func() time.Time) *Monitor {
-	m := &Monitor{ReadLocalClock: now, peers: map[string]peerRecord{}, suspects: map[int]bool{}, changed: make(chan struct{})}
+	m := &Monitor{readLocalClock: now, peers: map[string]peerRecord{}, suspects: map[int]bool{}, changed: make(chan struct{})}
 	m.shardReports.Store(&[]Report{})
 	return m
 }
+
+// ReadLocalClock reads this machine's wall clock alone.
+func (m *Monitor) ReadLocalClock() time.Time { return m.readLocalClock() }
 
 // ReadClock returns the median of the clocks of the shard's members, so that one wrong
 // clock of three has no effect. A member that is down keeps its vote: its last reading

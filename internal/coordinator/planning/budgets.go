@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -22,10 +21,10 @@ const (
 )
 
 // ReadBudgets returns the fleet budgets that followed the load, in samples per second. It lacks
-// the epochs before which planningShard had no leader.
-func ReadBudgets(ctx context.Context, self *member.Member, planningShard int) (budgets map[traffic.Epoch]float64, blobVersion uint64, err error) {
+// the epochs before which the shard that planningShard calls had no leader.
+func ReadBudgets(ctx context.Context, planningShard peerpb.CoordinatorClient) (budgets map[traffic.Epoch]float64, blobVersion uint64, err error) {
 	budgets = map[traffic.Epoch]float64{}
-	blob, err := self.ReadShard(planningShard).ReadBlob(ctx, &peerpb.BlobName{Name: budgetsBlobName})
+	blob, err := planningShard.ReadBlob(ctx, &peerpb.BlobName{Name: budgetsBlobName})
 	if len(blob.GetData()) > 0 {
 		err = json.Unmarshal(blob.Data, &budgets)
 	}
@@ -36,7 +35,7 @@ func ReadBudgets(ctx context.Context, self *member.Member, planningShard int) (b
 func (p *Service) findBudget(epoch traffic.Epoch) float64 {
 	if budgets := p.catalog.Contract(epoch).Budgets; !budgets.FollowsLoad() {
 		edgeCount := 0
-		for _, number := range p.catalog.ListLayerShards(p.catalog.Shard(p.member.Shard).Layer.Name) {
+		for _, number := range p.catalog.ListLayerShards(p.catalog.Shard(p.shard).Layer.Name) {
 			for range p.catalog.ScanRecords(number, epoch, epoch) {
 				edgeCount++
 			}
@@ -44,7 +43,7 @@ func (p *Service) findBudget(epoch traffic.Epoch) float64 {
 		return budgets.FleetSampleRate(edgeCount)
 	}
 	var recorded map[traffic.Epoch]float64
-	if blob, err := p.member.Store.ReadBlob(budgetsBlobName); err != nil || json.Unmarshal(blob.Data, &recorded) != nil {
+	if blob, err := p.store.ReadBlob(budgetsBlobName); err != nil || json.Unmarshal(blob.Data, &recorded) != nil {
 		return 0
 	}
 	return recorded[epoch]
@@ -53,12 +52,12 @@ func (p *Service) findBudget(epoch traffic.Epoch) float64 {
 // RecordBudgets makes the leader of a layer's first shard store each epoch's budget that follows the load, until ctx ends.
 func (p *Service) RecordBudgets(ctx context.Context) {
 	var recordedEpoch traffic.Epoch
-	p.member.RepeatOnChange(ctx, "record the budget", budgetLeadTime/4, traffic.EpochDuration, func(ctx context.Context) error {
-		now := p.member.ReadClock()
+	p.tasks.RepeatOnChange(ctx, "record the budget", budgetLeadTime/4, traffic.EpochDuration, func(ctx context.Context) error {
+		now := p.clock.ReadClock()
 		epoch := traffic.EpochAt(now) + 1
 		isDue := epoch != recordedEpoch && epoch.Start().Sub(now) <= budgetLeadTime
-		current := p.member.Store.State().Catalog
-		if !isDue || p.member.Shard != p.findPlanningShard(current) || !p.member.IsLeader() || !current.Contract(epoch).Budgets.FollowsLoad() {
+		current := p.store.State().Catalog
+		if !isDue || p.shard != p.findPlanningShard(current) || !p.replica.IsLeader() || !current.Contract(epoch).Budgets.FollowsLoad() {
 			return nil
 		}
 		err := p.storeBudget(ctx, epoch)
@@ -70,7 +69,7 @@ func (p *Service) RecordBudgets(ctx context.Context) {
 }
 
 func (p *Service) storeBudget(ctx context.Context, epoch traffic.Epoch) error {
-	budgets, version, err := ReadBudgets(ctx, p.member, p.member.Shard)
+	budgets, version, err := ReadBudgets(ctx, p.peers.CallShard(p.shard))
 	if err != nil {
 		return err
 	}
@@ -84,7 +83,7 @@ func (p *Service) storeBudget(ctx context.Context, epoch traffic.Epoch) error {
 	}
 	data, err := json.Marshal(budgets)
 	if err == nil {
-		_, err = p.member.CallShard(p.member.Shard).WriteBlob(ctx, &peerpb.Blob{Name: budgetsBlobName, Version: version + 1, Data: data})
+		_, err = p.peers.CallShard(p.shard).WriteBlob(ctx, &peerpb.Blob{Name: budgetsBlobName, Version: version + 1, Data: data})
 	}
 	return err
 }

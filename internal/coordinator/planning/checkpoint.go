@@ -15,20 +15,20 @@ const checkpointBlobName = "planner"
 
 // restoreCheckpoint gives a new planner the state of the previous leader's. A plan can do without it.
 func (p *Service) restoreCheckpoint() {
-	blob, err := p.member.Store.ReadBlob(checkpointBlobName)
+	blob, err := p.store.ReadBlob(checkpointBlobName)
 	if err == nil {
 		err = p.planner.RestoreCheckpoint(blob.Data)
 	}
 	if err != nil {
-		p.member.Logger.Warn("the planner starts without the previous leader's state", "error", err)
+		p.logger.Warn("the planner starts without the previous leader's state", "error", err)
 	}
 }
 
 // StoreCheckpoints makes the leader store its planner's checkpoint once an epoch, if that has changed, until ctx ends.
 func (p *Service) StoreCheckpoints(ctx context.Context) {
-	p.member.RepeatAsLeader(ctx, "store the planner's checkpoint", traffic.EpochDuration, 2*traffic.EpochDuration, func(ctx context.Context) error {
+	p.tasks.RepeatAsLeader(ctx, "store the planner's checkpoint", traffic.EpochDuration, 2*traffic.EpochDuration, func(ctx context.Context) error {
 		// The version is read first, so that the write fails if another leader has written since the export.
-		stored, err := p.member.Store.ReadBlob(checkpointBlobName)
+		stored, err := p.store.ReadBlob(checkpointBlobName)
 		if err != nil {
 			return err
 		}
@@ -43,6 +43,6 @@ func (p *Service) StoreCheckpoints(ctx context.Context) {
 		if err != nil {
 			return err
 		}
-		return p.member.ProposeCommand(ctx, command)
+		return p.log.ProposeCommand(ctx, command)
 	})
 }

@@ -33,40 +33,40 @@ func (s *statisticsSender) buildRequest(shard int, planner *allocator.Duplex, no
 
 // findPlanningShard returns the shard that sets the limits of this shard's layer.
 func (p *Service) findPlanningShard(current *catalog.Catalog) int {
-	return current.FindPlanningShard(current.Shard(p.member.Shard).Layer.Name)
+	return current.FindPlanningShard(current.Shard(p.shard).Layer.Name)
 }
 
 // countLayerEdges returns the edges of each shard of this shard's layer.
 func (p *Service) countLayerEdges(current *catalog.Catalog) map[int]int {
-	return current.CountLayerEdges(current.Shard(p.member.Shard).Layer.Name)
+	return current.CountLayerEdges(current.Shard(p.shard).Layer.Name)
 }
 
 // ExchangeLimits sends this shard's load statistics to the first shard of its layer, and takes the layer's
 // limits in return. While that fails, the planner keeps the last ones.
 func (p *Service) ExchangeLimits(ctx context.Context) {
-	if p.member.Shard == catalog.FirstShard {
+	if p.shard == catalog.FirstShard {
 		return
 	}
 	var sender statisticsSender
-	p.member.RepeatAsLeader(ctx, "fetch the fleet limits", allocator.PlanInterval, time.Second, func(ctx context.Context) error {
-		current := p.member.Store.State().Catalog
+	p.tasks.RepeatAsLeader(ctx, "fetch the fleet limits", allocator.PlanInterval, time.Second, func(ctx context.Context) error {
+		current := p.store.State().Catalog
 		// Until its registration, the shard seems to be in the default layer. It would keep that layer's limits if it then plans for its own.
-		if !slices.Contains(current.ShardNumbers(), p.member.Shard) {
+		if !slices.Contains(current.ShardNumbers(), p.shard) {
 			return nil
 		}
 		planningShard := p.findPlanningShard(current)
 		// During a merge the planner pauses too, so the statistics do not change.
-		if planningShard == p.member.Shard || p.epochs.IsMerging(p.member.ReadClock()) {
+		if planningShard == p.shard || p.epochs.IsMerging(p.clock.ReadClock()) {
 			return nil
 		}
 		var request *peerpb.ShardStatistics
 		if p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
-			request = sender.buildRequest(p.member.Shard, planner, now)
+			request = sender.buildRequest(p.shard, planner, now)
 			return nil
 		}) != nil {
 			return nil //nolint:nilerr // Only a leader has statistics, and Run reports any other error.
 		}
-		solution, err := p.member.CallLeader(planningShard).ExchangeStatistics(ctx, request)
+		solution, err := p.peers.CallLeader(planningShard).ExchangeStatistics(ctx, request)
 		// A failure can precede a new leader, which should get the statistics with the first call.
 		if sender.confirmedID = solution.GetStatisticsId(); err != nil {
 			return err

@@ -58,12 +58,12 @@ func (p *Service) CompareContract(ctx context.Context, request *peerpb.JSON) (*p
 	if err != nil {
 		return nil, err
 	}
-	current := p.member.Store.State().Catalog
+	current := p.store.State().Catalog
 	newest, _ := current.NewestContract()
 	var proposals map[string][]byte
 	// The other shards' statistics have only the watched keys and the packet lengths that the current contract needs.
 	hasNewWatch := slices.ContainsFunc(proposed.Watches, func(watch contract.Watch) bool { return !newest.HasWatchedKey(watch) })
-	if p.member.IsLeader() && (hasNewWatch || proposed.HasByteTarget()) {
+	if p.replica.IsLeader() && (hasNewWatch || proposed.HasByteTarget()) {
 		proposals = p.fetchProposals(ctx, current, request)
 	}
 	var change api.ContractChange
@@ -91,9 +91,9 @@ func (p *Service) fetchProposals(ctx context.Context, current *catalog.Catalog, 
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for shard, edgeCount := range p.countLayerEdges(current) {
-		if shard != p.member.Shard && edgeCount > 0 {
+		if shard != p.shard && edgeCount > 0 {
 			group.Go(func() {
-				reply, _ := p.member.CallLeader(shard).ReadProposedStatistics(ctx, request) // The dry run names a shard that fails.
+				reply, _ := p.peers.CallLeader(shard).ReadProposedStatistics(ctx, request) // The dry run names a shard that fails.
 				mutex.Lock()
 				defer mutex.Unlock()
 				proposals[strconv.Itoa(shard)] = reply.GetEncoded()
@@ -110,7 +110,7 @@ func (p *Service) ReadProposedStatistics(_ context.Context, request *peerpb.JSON
 	if err != nil {
 		return nil, err
 	}
-	reply := &peerpb.ShardStatistics{Shard: int32(p.member.Shard)}
+	reply := &peerpb.ShardStatistics{Shard: int32(p.shard)}
 	err = p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
 		reply.Encoded = planner.ExportProposal(now, proposed, p.readWatchedEpoch(proposed))
 		return nil
@@ -128,6 +128,6 @@ func (p *Service) readWatchedEpoch(proposed contract.Contract) []*summary.Summar
 
 // readNewestEpoch returns the summaries of the newest finished epoch.
 func (p *Service) readNewestEpoch() []*summary.Summary {
-	state := p.member.Store.State()
+	state := p.store.State()
 	return p.readStoredEpoch(state, min(p.epochs.FindFinishedEpoch(state), state.HighestEpoch))
 }

@@ -25,8 +25,8 @@ type listState struct {
 // to sendUpdate, until ctx ends. It starts at the reporting deadline, so it delays no answer.
 func (p *Service) PlanLists(ctx context.Context, sendUpdate func(traffic.EdgeID, traffic.Direction, []byte)) {
 	var states [traffic.DirectionCount]listState
-	p.member.RepeatAsLeader(ctx, "plan the key lists", allocator.PlanInterval, traffic.EpochDuration, func(ctx context.Context) error {
-		now := p.member.ReadClock()
+	p.tasks.RepeatAsLeader(ctx, "plan the key lists", allocator.PlanInterval, traffic.EpochDuration, func(ctx context.Context) error {
+		now := p.clock.ReadClock()
 		epoch := traffic.EpochAt(now)
 		if now.Sub(epoch.Start()) < epochs.ReportingDeadline {
 			return nil
@@ -69,7 +69,7 @@ func (p *Service) planDirectionLists(ctx context.Context, state *listState, dire
 	}
 	isFirst := state.plannedEpoch == 0
 	state.plannedEpoch = epoch
-	stored := p.member.Store.State()
+	stored := p.store.State()
 	if epoch-1 < stored.Cutoff {
 		return nil, nil
 	}

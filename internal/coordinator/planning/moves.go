@@ -26,14 +26,14 @@ func computePlanTerm(current *catalog.Catalog, shard int, raftTerm uint64) uint6
 // adoptMovedLoads gives the planner the loads that other shards have stored of this shard's edges, if
 // a move has followed the one with adoptedNumber. It then raises adoptedNumber.
 func (p *Service) adoptMovedLoads(ctx context.Context, adoptedNumber *uint64) error {
-	current := p.member.Store.State().Catalog
-	number := current.FindMoveNumber(p.member.Shard)
+	current := p.store.State().Catalog
+	number := current.FindMoveNumber(p.shard)
 	if number == *adoptedNumber {
 		return nil
 	}
-	first := traffic.EpochAt(p.member.ReadClock()) - forecast.RiseEpochCount
+	first := traffic.EpochAt(p.clock.ReadClock()) - forecast.RiseEpochCount
 	requests := map[int][]uint32{}
-	for _, edge := range current.ListCurrentEdges(p.member.Shard) {
+	for _, edge := range current.ListCurrentEdges(p.shard) {
 		if current.FindLastMove(edge.Region).Number > *adoptedNumber {
 			for _, owner := range current.ListOwners(edge.ID, first) {
 				requests[owner] = append(requests[owner], uint32(edge.ID))
@@ -43,7 +43,7 @@ func (p *Service) adoptMovedLoads(ctx context.Context, adoptedNumber *uint64) er
 	var loads [traffic.DirectionCount][]allocator.StoredLoad
 	var summaries []*summary.Summary
 	for owner, ids := range requests {
-		stored, err := p.member.CallShard(owner).ReadStoredLoads(ctx, &peerpb.StoredLoadsRequest{EdgeIds: ids})
+		stored, err := p.peers.CallShard(owner).ReadStoredLoads(ctx, &peerpb.StoredLoadsRequest{EdgeIds: ids})
 		if err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ func (p *Service) ReadStoredLoads(ctx context.Context, request *peerpb.StoredLoa
 	}
 	for epoch, edges := range newest {
 		// Retention can delete an epoch meanwhile.
-		_ = p.member.Store.ReadSummaries(epoch, edges, func(_ traffic.EdgeID, data []byte) error {
+		_ = p.store.ReadSummaries(epoch, edges, func(_ traffic.EdgeID, data []byte) error {
 			reply.Summaries = append(reply.Summaries, slices.Clone(data))
 			return nil
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
@@ -20,7 +21,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
@@ -32,7 +32,15 @@ import (
 
 // Service runs the allocator on the leader. It implements ingest.Planner.
 type Service struct {
-	member      *member.Member
+	name        string
+	shard       int
+	store       *store.Store
+	logger      *slog.Logger
+	clock       Clock
+	replica     Replica
+	log         Log
+	tasks       Tasks
+	peers       Peers
 	epochs      *epochs.Service
 	customers   *catalogsync.CustomerCache
 	planSeconds prometheus.Observer
@@ -73,10 +81,18 @@ type loadHint struct {
 	isDeclaredStart bool
 }
 
-// NewService returns a service that plans once Run is called and self leads its shard.
-func NewService(self *member.Member, shardEpochs *epochs.Service, customers *catalogsync.CustomerCache, registerer prometheus.Registerer) *Service {
+// NewService returns a service that plans once Run is called and this coordinator leads its shard.
+func NewService(dependencies Dependencies, shardEpochs *epochs.Service, customers *catalogsync.CustomerCache, registerer prometheus.Registerer) *Service {
 	p := &Service{
-		member:    self,
+		name:      dependencies.Name,
+		shard:     dependencies.Shard,
+		store:     dependencies.Store,
+		logger:    dependencies.Logger,
+		clock:     dependencies.Clock,
+		replica:   dependencies.Replica,
+		log:       dependencies.Log,
+		tasks:     dependencies.Tasks,
+		peers:     dependencies.Peers,
 		epochs:    shardEpochs,
 		customers: customers,
 		summaries: map[traffic.EdgeID]*summary.Summary{},
@@ -116,7 +132,7 @@ func (p *Service) ObserveBackfill(late *summary.Summary) {
 
 // ObservePeak implements ingest.Planner.
 func (p *Service) ObservePeak(edge traffic.EdgeID, direction traffic.Direction, epoch traffic.Epoch, packetCount uint64) {
-	current := traffic.EpochAt(p.member.ReadClock())
+	current := traffic.EpochAt(p.clock.ReadClock())
 	p.inboxMutex.Lock()
 	defer p.inboxMutex.Unlock()
 	id := edgeDirection{edge, direction}
@@ -127,7 +143,7 @@ func (p *Service) ObservePeak(edge traffic.EdgeID, direction traffic.Direction, 
 
 // ObserveHint implements ingest.Planner.
 func (p *Service) ObserveHint(edge traffic.EdgeID, direction traffic.Direction, packetRate float64, isDeclaredStart bool) {
-	hint := loadHint{p.member.ReadClock(), packetRate, isDeclaredStart}
+	hint := loadHint{p.clock.ReadClock(), packetRate, isDeclaredStart}
 	p.inboxMutex.Lock()
 	defer p.inboxMutex.Unlock()
 	p.hints[edgeDirection{edge, direction}] = hint
@@ -145,9 +161,9 @@ func (p *Service) CurrentPlan(edge traffic.EdgeID, direction traffic.Direction) 
 func (p *Service) usePlanner(use func(planner *allocator.Duplex, now time.Time) error) error {
 	p.plannerMutex.Lock()
 	defer p.plannerMutex.Unlock()
-	leadership, _ := p.member.Node.Leadership()
-	state := p.member.Store.State()
-	now := p.member.ReadClock()
+	leadership, _ := p.replica.Leadership()
+	state := p.store.State()
+	now := p.clock.ReadClock()
 	if !leadership.IsLeader || state.Catalog.Version() == 0 {
 		p.planner = nil
 		p.inboxMutex.Lock()
@@ -156,7 +172,7 @@ func (p *Service) usePlanner(use func(planner *allocator.Duplex, now time.Time) 
 		clear(p.hints)
 		clear(p.plans)
 		clear(p.backfillPeaks)
-		return fmt.Errorf("%w: coordinator %s does not plan for shard %d", errortype.ErrNotLeader, p.member.Name, p.member.Shard)
+		return fmt.Errorf("%w: coordinator %s does not plan for shard %d", errortype.ErrNotLeader, p.name, p.shard)
 	}
 	// A contract that is set just before a boundary applies from the one after it, and so must not change the next epoch's rates.
 	_, contractEpoch := state.Catalog.NewestContract()
@@ -182,7 +198,7 @@ func (p *Service) usePlanner(use func(planner *allocator.Duplex, now time.Time) 
 			p.deleteRemovedPlans(state.Catalog)
 		}
 		p.catalog, p.contractEpoch = state.Catalog, contractEpoch
-		p.planner.SetTerm(computePlanTerm(state.Catalog, p.member.Shard, p.term))
+		p.planner.SetTerm(computePlanTerm(state.Catalog, p.shard, p.term))
 	}
 	return use(p.planner, now)
 }
@@ -198,7 +214,7 @@ func (p *Service) deleteRemovedPlans(current *catalog.Catalog) {
 		}
 	}
 	for _, id := range ids {
-		if edge := current.Edge(id); edge == nil || edge.IsRemoved() || edge.Shard != p.member.Shard {
+		if edge := current.Edge(id); edge == nil || edge.IsRemoved() || edge.Shard != p.shard {
 			delete(p.plans, edgeDirection{id, traffic.Ingress})
 			delete(p.plans, edgeDirection{id, traffic.Egress})
 		}
@@ -210,17 +226,17 @@ func (p *Service) newPlannerConfig(current *catalog.Catalog, contractEpoch traff
 	customers, err := p.customers.LoadNames(schema)
 	otherEdgeCounts := map[string]int{}
 	for shard, edgeCount := range p.countLayerEdges(current) {
-		if shard != p.member.Shard && edgeCount > 0 {
+		if shard != p.shard && edgeCount > 0 {
 			otherEdgeCounts[strconv.Itoa(shard)] = edgeCount
 		}
 	}
 	return allocator.Config{
 		Contract: current.Contract(contractEpoch), Sketch: schema.Sketch,
-		Edges:             current.ListCurrentEdges(p.member.Shard),
+		Edges:             current.ListCurrentEdges(p.shard),
 		FindRegionLabels:  current.RegionLabels,
 		UnbundledEdges:    alert.ListNamedEdges(current.AlertRules()),
 		LacksUplinkBudget: current.FeatureVersion() < catalog.FourthFeatureVersion,
-		OtherEdgeCounts:   otherEdgeCounts, NeedsLimits: p.member.Shard != p.findPlanningShard(current),
+		OtherEdgeCounts:   otherEdgeCounts, NeedsLimits: p.shard != p.findPlanningShard(current),
 		ParseKey: func(dimension traffic.Dimension, text string) (traffic.Key, error) {
 			return query.ParseKey(dimension, text, customers)
 		},
@@ -229,7 +245,7 @@ func (p *Service) newPlannerConfig(current *catalog.Catalog, contractEpoch traff
 
 // readStoredEpoch returns the summaries of epoch, or fewer if the store fails: a plan can do without them.
 func (p *Service) readStoredEpoch(state *store.State, epoch traffic.Epoch) (summaries []*summary.Summary) {
-	_ = p.member.Store.ReadSummaries(epoch, state.Epoch(epoch).Stored, func(_ traffic.EdgeID, data []byte) error {
+	_ = p.store.ReadSummaries(epoch, state.Epoch(epoch).Stored, func(_ traffic.EdgeID, data []byte) error {
 		parsed, err := summary.Parse(slices.Clone(data))
 		if err == nil {
 			summaries = append(summaries, parsed)
@@ -247,7 +263,7 @@ func (p *Service) observeSummaries(summaries []*summary.Summary) {
 
 // Run plans until ctx ends, and passes each changed plan to sendPlan.
 func (p *Service) Run(ctx context.Context, sendPlan func(traffic.EdgeID, traffic.Direction, []byte)) {
-	p.member.RepeatAsLeader(ctx, "plan", allocator.PlanInterval, allocator.PlanInterval, func(context.Context) error {
+	p.tasks.RepeatAsLeader(ctx, "plan", allocator.PlanInterval, allocator.PlanInterval, func(context.Context) error {
 		err := p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
 			p.sendPlans(planner, now, sendPlan)
 			p.refreshSnapshot(planner, now)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestStalledPlannerRetainsNewestSummaryOfEachEdge(t *testing.T) {
-	service := NewService(nil, nil, nil, prometheus.NewRegistry())
+	service := NewService(Dependencies{}, nil, nil, prometheus.NewRegistry())
 	for _, epoch := range []traffic.Epoch{5, 7, 6} {
 		for _, edge := range []traffic.EdgeID{1, 2} {
 			var live summary.Summary

@@ -30,7 +30,7 @@ func (p *Service) restoreShardLoads(state *store.State, lastEpoch traffic.Epoch)
 		}
 		// A plan can do without an epoch that cannot be read.
 		for _, direction := range traffic.BothDirections.List() {
-			if packets, edgeCount, err := history.ReadShardLoad(p.member.Store.HistoryDB(), epoch, direction, dimensions[0]); err == nil && edgeCount > 0 {
+			if packets, edgeCount, err := history.ReadShardLoad(p.store.HistoryDB(), epoch, direction, dimensions[0]); err == nil && edgeCount > 0 {
 				p.planner.Select(direction).RestoreShardLoad(epoch, packets, edgeCount)
 			}
 		}
@@ -41,7 +41,7 @@ func (p *Service) restoreShardLoads(state *store.State, lastEpoch traffic.Epoch)
 func (p *Service) restoreRosters(current *catalog.Catalog, lastEpoch traffic.Epoch) {
 	first := max(lastEpoch-forecast.MemoryEpochCount, 0)
 	changes := map[traffic.Epoch]int{}
-	for edge := range current.ScanRecords(p.member.Shard, first, lastEpoch) {
+	for edge := range current.ScanRecords(p.shard, first, lastEpoch) {
 		if edge.Refusal == nil {
 			changes[max(edge.FirstEpoch, first)]++
 			changes[edge.EndEpoch]--
@@ -61,7 +61,7 @@ func (p *Service) restoreRosters(current *catalog.Catalog, lastEpoch traffic.Epo
 func (p *Service) RestoreEdgeLoads(ctx context.Context) {
 	var restored *allocator.Duplex
 	var adoptedNumber uint64
-	p.member.RepeatAsLeader(ctx, "restore the edges' loads", allocator.PlanInterval, restoreTimeout, func(ctx context.Context) error {
+	p.tasks.RepeatAsLeader(ctx, "restore the edges' loads", allocator.PlanInterval, restoreTimeout, func(ctx context.Context) error {
 		p.plannerMutex.Lock()
 		planner := p.planner
 		p.plannerMutex.Unlock()
@@ -92,13 +92,13 @@ func (p *Service) RestoreEdgeLoads(ctx context.Context) {
 // readEdgeLoads returns the stored loads of the forecast.RiseEpochCount epochs that ended last, in ascending order.
 // edges may be nil for all. It pauses around the boundaries, where a failover or a move would start it.
 func (p *Service) readEdgeLoads(ctx context.Context, edges *roaring.Bitmap) (loads [traffic.DirectionCount][]allocator.StoredLoad, err error) {
-	current := traffic.EpochAt(p.member.ReadClock())
+	current := traffic.EpochAt(p.clock.ReadClock())
 	for epoch := current - forecast.RiseEpochCount; epoch < current && p.epochs.WaitForIdleTime(ctx) == nil; epoch++ {
-		stored := p.member.Store.State().Epoch(epoch).Stored
+		stored := p.store.State().Epoch(epoch).Stored
 		if edges != nil {
 			stored = roaring.And(stored, edges)
 		}
-		err := p.member.Store.ReadSummaries(epoch, stored, func(edge traffic.EdgeID, data []byte) error {
+		err := p.store.ReadSummaries(epoch, stored, func(edge traffic.EdgeID, data []byte) error {
 			parsed, _ := summary.Parse(data) // A plan can do without a summary that does not parse.
 			for direction := range loads {
 				if own := parsed.SelectDirection(traffic.Direction(direction)); own != nil && own.Missing == "" {

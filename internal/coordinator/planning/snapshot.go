@@ -37,7 +37,7 @@ func (p *Service) explainPlan(planner *allocator.Duplex, now time.Time) allocato
 
 // refreshSnapshot requires p.plannerMutex. It replaces the snapshot once an epoch and for each new contract, and keeps none for a fleet of few regions.
 func (p *Service) refreshSnapshot(planner *allocator.Duplex, now time.Time) {
-	if p.member.Shard != p.findPlanningShard(p.catalog) || p.catalog.CountRegions() <= allocator.MaxSummarizedRegionCount {
+	if p.shard != p.findPlanningShard(p.catalog) || p.catalog.CountRegions() <= allocator.MaxSummarizedRegionCount {
 		p.snapshot.Store(nil)
 		return
 	}
@@ -50,7 +50,7 @@ func (p *Service) refreshSnapshot(planner *allocator.Duplex, now time.Time) {
 
 // readSnapshot returns false unless this leader has a recent snapshot.
 func (p *Service) readSnapshot(listsAllRegions bool) (explanation allocator.FleetExplanation, exists bool) {
-	leadership, _ := p.member.Node.Leadership()
+	leadership, _ := p.replica.Leadership()
 	stored := p.snapshot.Load()
 	if stored == nil || !leadership.IsLeader || leadership.Term != stored.term {
 		return explanation, false
@@ -58,7 +58,7 @@ func (p *Service) readSnapshot(listsAllRegions bool) (explanation allocator.Flee
 	if explanation = stored.summary; listsAllRegions {
 		explanation = stored.whole
 	}
-	age := p.member.ReadClock().Sub(stored.createdAt)
+	age := p.clock.ReadClock().Sub(stored.createdAt)
 	explanation.DataAgeSeconds += age.Seconds()
 	if explanation.Egress != nil {
 		explanation.Egress = new(*explanation.Egress)

@@ -25,7 +25,7 @@ func (s *Service) Draw(ctx context.Context, edges []traffic.Edge, query draw.Que
 		},
 		ReadLoads: func(period draw.Period) map[traffic.EdgeID]pull.Commitment {
 			// The loads only order the edges, so the draw can do without them.
-			commitments, _ := s.commitments.load(s.member.Store.State(), directedEpoch{period.Epoch(), period.Direction}, edges)
+			commitments, _ := s.commitments.load(s.store.State(), directedEpoch{period.Epoch(), period.Direction}, edges)
 			return commitments
 		},
 	}.Collect(query)

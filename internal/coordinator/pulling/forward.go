@@ -23,7 +23,7 @@ const forwardingMargin = member.RemoteTimeout / 4
 // callEdges is the Transport of rounds. An edge reports to the leader, and may not reach a follower. So a follower also
 // sends a call through its leader if the edge has no stream here, loses it, or has left a pull on it unanswered.
 func (s *Service) callEdges(ctx context.Context, calls []pull.Call, minTimeout, maxTimeout time.Duration) {
-	leader, isFollower := s.member.FindOwnLeader()
+	leader, isFollower := s.peers.FindOwnLeader()
 	if !isFollower {
 		s.edges.Pull(ctx, calls, minTimeout, maxTimeout)
 		return
@@ -73,7 +73,7 @@ func (s *Service) callLeader(ctx context.Context, leader catalog.Member, calls [
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout+forwardingMargin)
 	defer cancel()
-	if response, err := s.member.ReadOwnLeader(leader).ForwardPulls(ctx, message); err == nil && len(response.Replies) == len(indexes) {
+	if response, err := s.peers.ReadOwnLeader(leader).ForwardPulls(ctx, message); err == nil && len(response.Replies) == len(indexes) {
 		for position, index := range indexes {
 			replies[index] = response.Replies[position]
 		}

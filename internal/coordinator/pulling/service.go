@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
@@ -57,7 +56,10 @@ func FindTimeouts(q *pull.Query) (minTimeout, maxTimeout time.Duration) {
 
 // Service is safe for concurrent use.
 type Service struct {
-	member      *member.Member
+	name        string
+	shard       int
+	store       *store.Store
+	peers       Peers
 	epochs      *epochs.Service
 	edges       Edges
 	batches     batcher
@@ -102,14 +104,17 @@ type cachedRound struct {
 }
 
 // NewService returns a service, and registers its metrics.
-func NewService(self *member.Member, shardEpochs *epochs.Service, edges Edges, registerer prometheus.Registerer) *Service {
+func NewService(dependencies Dependencies, shardEpochs *epochs.Service, edges Edges, registerer prometheus.Registerer) *Service {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("sketchmon_pull_", registerer))
 	s := &Service{
-		member:      self,
+		name:        dependencies.Name,
+		shard:       dependencies.Shard,
+		store:       dependencies.Store,
+		peers:       dependencies.Peers,
 		epochs:      shardEpochs,
 		edges:       edges,
-		commitments: commitmentCache{store: self.Store, epochs: map[directedEpoch]map[traffic.EdgeID]pull.Commitment{}},
-		admission:   newAdmission(self.ReadClock),
+		commitments: commitmentCache{store: dependencies.Store, epochs: map[directedEpoch]map[traffic.EdgeID]pull.Commitment{}},
+		admission:   newAdmission(dependencies.Clock.ReadClock),
 		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "rounds_total", Help: "Rounds of requests to the edges, by outcome: complete, incomplete, refused, or evidence for a draw.",
 		}, []string{"outcome"}),
@@ -125,7 +130,7 @@ func (s *Service) Query(ctx context.Context, state *store.State, roster *aggrega
 	// Only an admitted round is shared, so no caller inherits the refusal of another.
 	cached, isNew := s.findRound(state, request.Pull, request.Scope, false)
 	if cached == nil {
-		edgeCount := len(s.epochs.LoadRoster(state.Catalog, s.member.Shard, request.Pull.Last()).ListEdges(request.Scope))
+		edgeCount := len(s.epochs.LoadRoster(state.Catalog, s.shard, request.Pull.Last()).ListEdges(request.Scope))
 		// Pulls that only narrow a pushed count pay in full, since dashboards would otherwise keep the edges busy.
 		if request.Pull.EpochCount == 1 && !request.Pull.KeepsPushed && pull.FindCaller(ctx) != pull.OptionalCaller {
 			edgeCount /= batchDiscount
@@ -139,7 +144,7 @@ func (s *Service) Query(ctx context.Context, state *store.State, roster *aggrega
 		}
 	}
 	if cached == nil {
-		return nil, fmt.Errorf("%w: coordinator %s has reached its limit on distinct pulls; retry, or ask a region or an edge", query.ErrPullLimited, s.member.Name)
+		return nil, fmt.Errorf("%w: coordinator %s has reached its limit on distinct pulls; retry, or ask a region or an edge", query.ErrPullLimited, s.name)
 	}
 	if isNew {
 		// Other queries may wait for the round, so it ends only by its own timeouts. It runs
@@ -240,7 +245,7 @@ func (s *Service) loadEpochs(state *store.State, q *pull.Query, scope aggregate.
 		group.Go(func() (err error) {
 			epoch := q.First + traffic.Epoch(index)
 			loaded := &committed[index]
-			loaded.Roster = s.epochs.LoadRoster(state.Catalog, s.member.Shard, epoch)
+			loaded.Roster = s.epochs.LoadRoster(state.Catalog, s.shard, epoch)
 			loaded.Schema = state.Catalog.Schema(epoch).SketchSchema()
 			loaded.CustomerMapDigest = loaded.Schema.CustomerMapDigest
 			loaded.IsDeleted = epoch < state.Cutoff
@@ -264,14 +269,14 @@ func (s *Service) loadSummaries(epoch traffic.Epoch, edges []traffic.EdgeID) (su
 	for _, edge := range edges {
 		ids.Add(uint32(edge))
 	}
-	err = s.member.Store.ReadSummaries(epoch, ids, func(_ traffic.EdgeID, data []byte) error {
+	err = s.store.ReadSummaries(epoch, ids, func(_ traffic.EdgeID, data []byte) error {
 		sealed, err := summary.Parse(slices.Clone(data))
 		summaries = append(summaries, sealed)
 		return err
 	})
 	// Retention can delete epoch during the round.
 	if errors.Is(err, store.ErrNotFound) {
-		return nil, epochs.NewExpiredError(epoch, max(s.member.Store.State().Cutoff, epoch+1))
+		return nil, epochs.NewExpiredError(epoch, max(s.store.State().Cutoff, epoch+1))
 	}
 	return summaries, err
 }

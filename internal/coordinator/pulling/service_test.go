@@ -24,13 +24,13 @@ func TestEpochDeletedDuringAdmissionDoesNotFailTheRange(t *testing.T) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	testkit.RequireNoError(t, err)
 	defer db.Close()
-	self := &member.Member{Store: store.New(0), Monitor: member.NewMonitor(firstEpoch.Start)}
-	testkit.RequireNoError(t, self.Store.Restore(db))
+	shardStore, clock := store.New(0), member.NewMonitor(firstEpoch.Start)
+	testkit.RequireNoError(t, shardStore.Restore(db))
 	applyCommand := func(command []byte) {
 		batch := db.NewBatch()
-		result, err := self.Store.Apply(command, batch)
+		result, err := shardStore.Apply(command, batch)
 		testkit.RequireNoError(t, errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()))
-		self.Store.Publish(result)
+		shardStore.Publish(result)
 	}
 	enrollment, err := store.EncodeChange(catalog.Change{Version: 1, FirstEpoch: firstEpoch, AddedEdges: []catalog.Edge{{Edge: traffic.Edge{ID: 1, Name: "edge"}}}}, 0)
 	testkit.RequireNoError(t, err)
@@ -40,8 +40,9 @@ func TestEpochDeletedDuringAdmissionDoesNotFailTheRange(t *testing.T) {
 	testkit.RequireNoError(t, db.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync))
 
 	registry := prometheus.NewRegistry()
-	service := NewService(self, epochs.NewService(self, 0, registry), nil, registry)
-	loaded, err := service.loadEpochs(self.Store.State(), &pull.Query{First: firstEpoch, EpochCount: 2}, aggregate.Scope{})
+	shardEpochs := epochs.NewService(epochs.Dependencies{Store: shardStore, Clock: clock}, 0, registry)
+	service := NewService(Dependencies{Store: shardStore, Clock: clock}, shardEpochs, nil, registry)
+	loaded, err := service.loadEpochs(shardStore.State(), &pull.Query{First: firstEpoch, EpochCount: 2}, aggregate.Scope{})
 	testkit.RequireNoError(t, err)
 	if !loaded[0].IsDeleted || loaded[1].IsDeleted {
 		t.Errorf("IsDeleted is %t and %t, expected true and false", loaded[0].IsDeleted, loaded[1].IsDeleted)

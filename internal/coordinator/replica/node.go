@@ -298,6 +298,12 @@ func (n *Node) ReportReadError(err error) {
 	}
 }
 
+// IsLeader reports whether this member is the leader in the newest term that it has observed.
+func (n *Node) IsLeader() bool {
+	leadership, _ := n.Leadership()
+	return leadership.IsLeader
+}
+
 // Leadership returns the current view and a channel that is closed when it changes.
 func (n *Node) Leadership() (Leadership, <-chan struct{}) {
 	n.mutex.Lock()

@@ -29,9 +29,9 @@ func (r *Router) newBudget() *querybudget.Budget {
 		if !r.epochs.ShouldLimitQueries() {
 			return 0, false
 		}
-		current, version := cached.Load(), r.member.Store.State().Catalog.Version()
+		current, version := cached.Load(), r.store.State().Catalog.Version()
 		if current == nil || current.catalogVersion != version {
-			current = &limit{version, queryCoreShare * float64(runtime.GOMAXPROCS(0)) / float64(r.member.CountMachineCoordinators())}
+			current = &limit{version, queryCoreShare * float64(runtime.GOMAXPROCS(0)) / float64(r.membership.CountMachineCoordinators())}
 			cached.Store(current)
 		}
 		return current.coreCount, true

@@ -36,7 +36,7 @@ type referenceBuilds struct {
 
 // ListDatabases implements peerpb.CoordinatorServer.
 func (r *Router) ListDatabases(context.Context, *emptypb.Empty) (*peerpb.JSON, error) {
-	if !r.member.IsLeader() {
+	if !r.replica.IsLeader() {
 		return nil, errortype.ErrNotLeader
 	}
 	var builds []geo.Build
@@ -64,7 +64,7 @@ func (r *Router) checkBuilds(ctx context.Context, builds []geo.Build) error {
 		if index >= 0 {
 			expected = reference[index].String()
 		}
-		return fmt.Errorf("%w: for %s, coordinator %s has %s, but the leader of shard %d has %s", query.ErrDatabaseMismatch, build.Field, r.member.Name, build, shard, expected)
+		return fmt.Errorf("%w: for %s, coordinator %s has %s, but the leader of shard %d has %s", query.ErrDatabaseMismatch, build.Field, r.name, build, shard, expected)
 	}
 	return nil
 }
@@ -81,15 +81,15 @@ func (r *Router) loadReferenceBuilds(ctx context.Context) (_ []geo.Build, shard 
 	readBuilds := func(number int) error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), referenceTimeout)
 		defer cancel()
-		builds, err := peer.DecodeJSON[[]geo.Build](r.member.CallLeader(number).ListDatabases(ctx, &emptypb.Empty{}))
+		builds, err := peer.DecodeJSON[[]geo.Build](r.peers.CallLeader(number).ListDatabases(ctx, &emptypb.Empty{}))
 		if err == nil {
 			reference.builds, reference.shard = builds, number
 		}
 		return err
 	}
 	err := readBuilds(catalog.FirstShard)
-	if err != nil && r.member.Shard != catalog.FirstShard && (reference.checkedAt.IsZero() || reference.shard != catalog.FirstShard) {
-		err = readBuilds(r.member.Shard)
+	if err != nil && r.shard != catalog.FirstShard && (reference.checkedAt.IsZero() || reference.shard != catalog.FirstShard) {
+		err = readBuilds(r.shard)
 	}
 	if err != nil && reference.checkedAt.IsZero() {
 		return nil, 0, err

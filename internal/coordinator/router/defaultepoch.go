@@ -24,7 +24,7 @@ func (r *Router) ChooseDefaultEpoch() traffic.Epoch { return r.epochs.ChooseDefa
 // WaitForDefaultEpoch returns the default epoch once it is not known, or ctx has ended.
 func (r *Router) WaitForDefaultEpoch(ctx context.Context, known traffic.Epoch) traffic.Epoch {
 	for {
-		watch := r.member.NewWatch().IgnoreStore()
+		watch := r.tasks.NewWatch().IgnoreStore()
 		if epoch := r.ChooseDefaultEpoch(); epoch != known || ctx.Err() != nil {
 			return epoch
 		}
@@ -34,9 +34,9 @@ func (r *Router) WaitForDefaultEpoch(ctx context.Context, known traffic.Epoch) t
 
 // WatchAnswers returns a function that waits until the default epoch or its coverage may have changed since this call.
 func (r *Router) WatchAnswers() func(context.Context) {
-	watch := r.member.NewWatch()
+	watch := r.tasks.NewWatch()
 	return func(ctx context.Context) {
-		if len(r.member.Store.State().Catalog.ShardNumbers()) > 1 {
+		if len(r.store.State().Catalog.ShardNumbers()) > 1 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, remoteRevisionInterval)
 			defer cancel()
@@ -52,9 +52,9 @@ func (r *Router) TrackDefaultEpoch(ctx context.Context) {
 	var awaited traffic.Epoch
 	cancel := func() {}
 	for ctx.Err() == nil {
-		watch := r.member.NewWatch().IgnoreStore()
+		watch := r.tasks.NewWatch().IgnoreStore()
 		// The epoch stays the same until the next boundary, unless the clock steps.
-		if epoch := traffic.EpochAt(r.member.ReadClock()) - 1; epoch != awaited || r.ChooseDefaultEpoch() == epoch {
+		if epoch := traffic.EpochAt(r.clock.ReadClock()) - 1; epoch != awaited || r.ChooseDefaultEpoch() == epoch {
 			cancel()
 			if awaited = 0; r.ChooseDefaultEpoch() != epoch {
 				var epochContext context.Context
@@ -71,7 +71,7 @@ func (r *Router) TrackDefaultEpoch(ctx context.Context) {
 // waitForShards makes epoch the default one when it is ready on every shard, unless ctx ends first.
 func (r *Router) waitForShards(ctx context.Context, epoch traffic.Epoch) {
 	var calls sync.WaitGroup
-	for _, number := range r.member.Store.State().Catalog.ShardNumbers() {
+	for _, number := range r.store.State().Catalog.ShardNumbers() {
 		calls.Go(func() {
 			for ctx.Err() == nil && r.waitForShard(ctx, number, epoch) != nil {
 				select {
@@ -88,7 +88,7 @@ func (r *Router) waitForShards(ctx context.Context, epoch traffic.Epoch) {
 
 // waitForShard asks every member, so that whichever leads by then replies.
 func (r *Router) waitForShard(ctx context.Context, number int, epoch traffic.Epoch) error {
-	_, err := r.member.CallMembers(number).WaitForEpoch(ctx, &peerpb.Epoch{Epoch: int64(epoch)})
+	_, err := r.peers.CallMembers(number).WaitForEpoch(ctx, &peerpb.Epoch{Epoch: int64(epoch)})
 	return err
 }
 

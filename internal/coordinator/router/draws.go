@@ -20,7 +20,7 @@ const drawTimeout = 7 * time.Second
 
 // Draw answers selections, which is not empty, from every shard of the layer of ctx. It also returns the number of edges that it expected.
 func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, selections draw.Query) (merged draw.Reply, expectedCount int) {
-	state := r.member.Store.State()
+	state := r.store.State()
 	request := &peerpb.DrawRequest{Sender: r.describeSender(state), Region: scope.Region, Edge: scope.Edge, Query: selections.Encode()}
 	merged.Results = make([]draw.Result, len(selections))
 	var mutex sync.Mutex
@@ -31,7 +31,7 @@ func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, selections dra
 			continue
 		}
 		calls.Go(func() {
-			encoded, err := r.member.ReadShardWithin(number, drawTimeout).DrawSamples(ctx, request, r.member.OrderLeaderFirst(number))
+			encoded, err := r.peers.ReadShardWithin(number, drawTimeout).DrawSamples(ctx, request, r.peers.OrderLeaderFirst(number))
 			var reply draw.Reply
 			if err == nil {
 				reply, err = draw.DecodeReply(encoded.Reply, len(selections))
@@ -63,14 +63,14 @@ func (r *Router) listDrawnEdges(current *catalog.Catalog, number int, scope aggr
 // DrawSamples implements peerpb.CoordinatorServer.
 func (r *Router) DrawSamples(ctx context.Context, request *peerpb.DrawRequest) (*peerpb.DrawResponse, error) {
 	selections, err := draw.DecodeQuery(request.Query)
-	state := r.member.Store.State()
+	state := r.store.State()
 	if err == nil && state.Catalog.Version() < request.Sender.GetCatalogVersion() {
 		state, err = r.syncer.ReachCatalogVersion(ctx, request.Sender)
 	}
 	if err != nil {
 		return nil, err
 	}
-	reply := r.pulls.Draw(ctx, r.listDrawnEdges(state.Catalog, r.member.Shard, aggregate.Scope{Region: request.Region, Edge: request.Edge}, selections), selections)
+	reply := r.pulls.Draw(ctx, r.listDrawnEdges(state.Catalog, r.shard, aggregate.Scope{Region: request.Region, Edge: request.Edge}, selections), selections)
 	encoded, err := reply.Encode()
 	return &peerpb.DrawResponse{Reply: encoded}, err
 }

@@ -43,7 +43,7 @@ func (r *Router) confirmShard(ctx context.Context, state *store.State, number in
 	shard := coverage.Shard{IsJoinable: func(region string, last traffic.Epoch) bool {
 		return state.Catalog.MayHaveUnknownHosts(number, region, last)
 	}}
-	message, err := r.member.ReadShard(number).ReadUnknownHosts(ctx, r.describeSender(state))
+	message, err := r.peers.ReadShard(number).ReadUnknownHosts(ctx, r.describeSender(state))
 	if err == nil {
 		noteSender(newer, message.Sender, state)
 		shard.Confirmation = &coverage.Confirmation{UnknownHosts: query.DecodeUnknownHosts(message.Reply)}
@@ -53,7 +53,7 @@ func (r *Router) confirmShard(ctx context.Context, state *store.State, number in
 
 // ReadUnknownHosts implements peerpb.CoordinatorServer.
 func (r *Router) ReadUnknownHosts(ctx context.Context, sender *peerpb.Sender) (*peerpb.QueryReply, error) {
-	if _, err := r.member.ReadState(ctx); err != nil {
+	if _, err := r.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
 	state, err := r.syncer.ReachCatalogVersion(ctx, sender)

@@ -67,8 +67,8 @@ func (r *Router) findInterfaceName(edge traffic.EdgeID, value uint32) (name stri
 	if isKnown {
 		return name, true
 	}
-	name, err := history.ReadInterfaceName(r.member.Store.HistoryDB(), edge, value)
-	r.member.Node.ReportReadError(err)
+	name, err := history.ReadInterfaceName(r.store.HistoryDB(), edge, value)
+	r.replica.ReportReadError(err)
 	totals := traffic.InterfaceTotals{{Name: name}}
 	if name == "" {
 		totals = r.readRecentInterfaces(edge, value)
@@ -87,10 +87,10 @@ func (r *Router) findInterfaceName(edge traffic.EdgeID, value uint32) (name stri
 
 // readRecentInterfaces returns the interfaces of the newest stored summary of edge that has value, or nil.
 func (r *Router) readRecentInterfaces(edge traffic.EdgeID, value uint32) traffic.InterfaceTotals {
-	for _, epoch := range slices.Backward(r.member.Store.State().StoredEpochs()) {
+	for _, epoch := range slices.Backward(r.store.State().StoredEpochs()) {
 		var sealed *summary.Summary
 		// An unreadable summary leaves the value without its name.
-		_ = r.member.Store.ReadSummaries(epoch, roaring.BitmapOf(uint32(edge)), func(_ traffic.EdgeID, data []byte) (err error) {
+		_ = r.store.ReadSummaries(epoch, roaring.BitmapOf(uint32(edge)), func(_ traffic.EdgeID, data []byte) (err error) {
 			sealed, err = summary.Parse(bytes.Clone(data))
 			return err
 		})
@@ -120,11 +120,11 @@ func (r *Router) confirmSubset(ctx context.Context, request *query.Request) erro
 		return err
 	}
 	// A shard of an earlier release would answer for all of its edges.
-	if err := r.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+	if err := r.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return fmt.Errorf("a query by labels, interfaces, edges or several regions: %w", err)
 	}
 	request.AreLabelsUnconfirmed = !isNewest && request.Subset().ReadsLabels()
-	current := r.member.Store.State().Catalog
+	current := r.store.State().Catalog
 	for _, region := range request.Regions {
 		if _, exists := current.RegionShard(region); !exists && isNewest && region != "" {
 			return query.NewBadRequest("there is no region %q", region)

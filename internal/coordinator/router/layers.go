@@ -17,7 +17,7 @@ import (
 func (r *Router) resolveLayer(ctx context.Context, request *query.Request) error {
 	request.Layer = cmp.Or(request.Layer, query.FindLayer(ctx))
 	err := r.checkScope(ctx, request.Layer, append([]string{request.Region}, request.Regions...), request.Edge)
-	if err == nil && findMaxDelay(r.member.Store.State().Catalog, request.Layer) > 0 {
+	if err == nil && findMaxDelay(r.store.State().Catalog, request.Layer) > 0 {
 		return request.CheckFlowFields()
 	}
 	return err
@@ -30,7 +30,7 @@ func findMaxDelay(current *catalog.Catalog, name traffic.Layer) time.Duration {
 
 // checkScope is catalog.Catalog.CheckScope for a read. It refuses a layer only under the newest catalog, or if it cannot get that.
 func (r *Router) checkScope(ctx context.Context, layer traffic.Layer, regions []string, edge string) error {
-	err := r.member.Store.State().Catalog.CheckScope(layer, regions, edge)
+	err := r.store.State().Catalog.CheckScope(layer, regions, edge)
 	if errors.Is(err, catalog.ErrUnknownLayer) {
 		current, readErr := r.syncer.ReadCatalog(ctx)
 		if readErr != nil {

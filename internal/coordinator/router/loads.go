@@ -23,12 +23,12 @@ func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, f
 	if err := r.checkScope(ctx, query.FindLayer(ctx), nil, ""); err != nil {
 		return nil, err
 	}
-	state, err := r.member.ReadState(ctx)
+	state, err := r.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
 	first = max(first, state.Cutoff)
-	last = min(last, traffic.EpochAt(r.member.ReadClock())-1)
+	last = min(last, traffic.EpochAt(r.clock.ReadClock())-1)
 	state, isCatalogCurrent := r.syncer.RefreshCatalog(ctx, state, last)
 	request := &peerpb.EpochRange{First: int64(first), Last: int64(last), Direction: uint32(direction)}
 	numbers := state.Catalog.ListLayerShards(query.FindLayer(ctx))
@@ -39,7 +39,7 @@ func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, f
 		calls.Go(func() {
 			// Without its confirmation, the shard's roster may be older than that of state.
 			if shards[index] = r.confirmShard(ctx, state, number, new(atomic.Pointer[peerpb.Sender])); shards[index].Confirmation != nil {
-				if replied, err := peer.DecodeJSON[[]api.RegionLoad](r.member.ReadLeader(number).ReadRegionLoads(ctx, request)); err == nil {
+				if replied, err := peer.DecodeJSON[[]api.RegionLoad](r.peers.ReadLeader(number).ReadRegionLoads(ctx, request)); err == nil {
 					loads[index] = replied
 				}
 			}
@@ -76,7 +76,7 @@ func (r *Router) ListBudgets(ctx context.Context, first, last traffic.Epoch) (bu
 	if err != nil {
 		return nil, err
 	}
-	recorded, _, _ := planning.ReadBudgets(ctx, r.member, current.FindPlanningShard(query.FindLayer(ctx))) // Without them, the caller states that the budget is unknown.
+	recorded, _, _ := planning.ReadBudgets(ctx, r.peers.ReadShard(current.FindPlanningShard(query.FindLayer(ctx)))) // Without them, the caller states that the budget is unknown.
 	for epoch := first; epoch <= last; epoch++ {
 		budget := current.Contract(epoch).Budgets
 		if sampleRate := recorded[epoch]; sampleRate > 0 && budget.FollowsLoad() {
@@ -90,7 +90,7 @@ func (r *Router) ListBudgets(ctx context.Context, first, last traffic.Epoch) (bu
 
 // EdgeLoads implements api.Backend.
 func (r *Router) EdgeLoads(ctx context.Context, direction traffic.Direction, epoch traffic.Epoch, region string) ([]api.EdgeLoad, error) {
-	state, err := r.member.ReadState(ctx)
+	state, err := r.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -106,5 +106,5 @@ func (r *Router) EdgeLoads(ctx context.Context, direction traffic.Direction, epo
 	if err := r.epochs.CheckEnded(epoch); err != nil {
 		return nil, err
 	}
-	return peer.DecodeJSON[[]api.EdgeLoad](r.member.ReadShard(number).ReadEdgeLoads(ctx, &peerpb.RegionEpoch{Region: region, Epoch: int64(epoch), Direction: uint32(direction)}))
+	return peer.DecodeJSON[[]api.EdgeLoad](r.peers.ReadShard(number).ReadEdgeLoads(ctx, &peerpb.RegionEpoch{Region: region, Epoch: int64(epoch), Direction: uint32(direction)}))
 }

@@ -37,10 +37,10 @@ func (r *Router) startRead(ctx context.Context, epoch traffic.Epoch) (_ context.
 	var confirmed *store.State
 	var err error
 	done := make(chan struct{})
-	read := ownRead{state: r.member.Store.State(), confirm: func() (*store.State, error) { <-done; return confirmed, err }}
+	read := ownRead{state: r.store.State(), confirm: func() (*store.State, error) { <-done; return confirmed, err }}
 	go func() {
 		defer close(done)
-		if confirmed, err = r.member.ReadEpochState(ctx, epoch); err != nil {
+		if confirmed, err = r.log.ReadEpochState(ctx, epoch); err != nil {
 			cancel()
 		}
 	}()
@@ -61,14 +61,14 @@ func (r *Router) queryOwnShard(ctx context.Context, read ownRead, request *query
 	var failedLeader string
 	// The leader's reply usually has all that the barrier will show, so the two round trips overlap.
 	if canForward && minRevision == 0 {
-		reply = r.queryLeader(ctx, read.state, request, r.member.Store.State().Epoch(request.Epoch).Revision(), &failedLeader)
+		reply = r.queryLeader(ctx, read.state, request, r.store.State().Epoch(request.Epoch).Revision(), &failedLeader)
 	}
 	state, err := read.confirm()
 	if err != nil {
 		return versionedReply{}, err
 	}
 	if read.state.Catalog.Version() > state.Catalog.Version() {
-		state = r.member.Store.State()
+		state = r.store.State()
 	}
 	if minRevision == 0 {
 		minRevision = state.Epoch(request.Epoch).Revision()
@@ -103,7 +103,7 @@ func (r *Router) queryReplica(ctx context.Context, state *store.State, request *
 	// An earlier round can have had its reply from a replica that was ahead of this one.
 	if !isRange && state.Epoch(request.Epoch).Revision() < minRevision {
 		var err error
-		if state, err = r.member.ReadEpochState(ctx, request.Epoch); err != nil {
+		if state, err = r.log.ReadEpochState(ctx, request.Epoch); err != nil {
 			return nil, err
 		}
 	}
@@ -125,7 +125,7 @@ func (r *Router) queryReplica(ctx context.Context, state *store.State, request *
 // queryLeader returns the leader's reply at minRevision or later, which may be cached. The reply is empty if this
 // replica must answer. It does not call the leader that is named failedLeader, and sets that name after a failure.
 func (r *Router) queryLeader(ctx context.Context, state *store.State, request *query.ShardRequest, minRevision uint64, failedLeader *string) (reply versionedReply) {
-	leader, isFound := r.member.FindOwnLeader()
+	leader, isFound := r.peers.FindOwnLeader()
 	if !isFound || leader.Name == *failedLeader || !r.epochs.IsLive(state, request.Epoch) {
 		return reply
 	}
@@ -135,7 +135,7 @@ func (r *Router) queryLeader(ctx context.Context, state *store.State, request *q
 	if cached := r.leaderReplies.find(key); cached.ShardReply != nil && cached.Revision >= minRevision {
 		return cached
 	}
-	encoded, err := r.member.ReadOwnLeader(leader).QueryShard(ctx, message)
+	encoded, err := r.peers.ReadOwnLeader(leader).QueryShard(ctx, message)
 	if err == nil {
 		reply, err = decodeReply(ctx, encoded)
 	}

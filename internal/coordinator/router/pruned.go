@@ -20,9 +20,9 @@ type firstEnd struct {
 // describeUnendedSpan returns peerpb.Report.UnendedSpan.
 func (r *Router) describeUnendedSpan() *peerpb.EpochSpan {
 	// A compaction between these two reads only shortens the span.
-	current := r.member.Store.State().Catalog
-	prunedEpoch, err := r.member.Store.FindPrunedEpoch()
-	if err != nil || r.member.Shard != catalog.FirstShard {
+	current := r.store.State().Catalog
+	prunedEpoch, err := r.store.FindPrunedEpoch()
+	if err != nil || r.shard != catalog.FirstShard {
 		return nil
 	}
 	cached := r.firstEnd.Load()
@@ -35,13 +35,13 @@ func (r *Router) describeUnendedSpan() *peerpb.EpochSpan {
 
 // findPrunedEpoch returns the epoch before which the catalog of state may lack records, or 0.
 func (r *Router) findPrunedEpoch(state *store.State) (traffic.Epoch, error) {
-	prunedEpoch, err := r.member.Store.FindPrunedEpoch()
-	if err != nil || prunedEpoch == 0 || r.member.Shard == catalog.FirstShard {
+	prunedEpoch, err := r.store.FindPrunedEpoch()
+	if err != nil || prunedEpoch == 0 || r.shard == catalog.FirstShard {
 		return prunedEpoch, err
 	}
 	lowest := prunedEpoch
 	for _, member := range state.Catalog.Shard(catalog.FirstShard).Members {
-		report, _ := r.member.FindRecentReport(member.Name) // It describes the past, so any age will do.
+		report, _ := r.reports.FindRecentReport(member.Name) // It describes the past, so any age will do.
 		lowest = min(lowest, lowerPrunedEpoch(prunedEpoch, report.Report))
 	}
 	return lowest, nil

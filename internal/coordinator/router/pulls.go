@@ -15,7 +15,7 @@ import (
 // readPullTimeline returns a state, and the epochs of layer up to the default one.
 func (r *Router) readPullTimeline(ctx context.Context, layer traffic.Layer) (*store.State, query.Timeline, error) {
 	newest := r.ChooseDefaultEpoch()
-	state, err := r.member.ReadState(ctx)
+	state, err := r.log.ReadState(ctx)
 	if err != nil {
 		return nil, query.Timeline{}, err
 	}
@@ -60,7 +60,7 @@ func (r *Router) pullSeries(ctx context.Context, request api.SeriesRequest) (api
 
 // pullOwnShard answers a request that has a Pull.
 func (r *Router) pullOwnShard(ctx context.Context, state *store.State, request *query.ShardRequest) (*query.ShardReply, error) {
-	roster := r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.NewRange(request.Epoch, request.EpochCount))
+	roster := r.epochs.LoadRangeRoster(state.Catalog, r.shard, history.NewRange(request.Epoch, request.EpochCount))
 	return r.pulls.Query(ctx, state, roster, request)
 }
 

@@ -63,7 +63,7 @@ func (r *Router) queryEpoch(ctx context.Context, read ownRead, request query.Req
 		return nil, epochs.NewExpiredError(epoch, read.state.Cutoff)
 	}
 	if source == query.SourcePull {
-		retained := query.Timeline{Last: traffic.EpochAt(r.member.ReadClock()) - 1}
+		retained := query.Timeline{Last: traffic.EpochAt(r.clock.ReadClock()) - 1}
 		if _, _, err := retained.ResolvePull(epoch.Start(), epoch.End()); err != nil {
 			return nil, err
 		}
@@ -73,13 +73,13 @@ func (r *Router) queryEpoch(ctx context.Context, read ownRead, request query.Req
 
 // selectSource returns the source of request under the schema of its last epoch.
 func (r *Router) selectSource(request query.Request) query.SourceKind {
-	epoch := traffic.EpochAt(r.member.ReadClock())
+	epoch := traffic.EpochAt(r.clock.ReadClock())
 	if request.Epoch != nil {
 		epoch = *request.Epoch
 	} else if !request.End.IsZero() {
 		epoch = min(epoch, traffic.EpochAt(request.End.Add(-time.Nanosecond)))
 	}
-	current := r.member.Store.State().Catalog
+	current := r.store.State().Catalog
 	request, _ = r.resolveSubset(current, request, epoch) // confirmSubset has reported any error.
 	// Without a catalog, every source fails with the same error.
 	request.IsPushedOnly = request.IsPushedOnly || current.Version() == 0
@@ -208,7 +208,7 @@ func (r *Router) isEdgeEnrolled(current *catalog.Catalog, layer traffic.Layer, n
 func (r *Router) newEngine(read ownRead, layer traffic.Layer, epoch traffic.Epoch, rangeCount int, newer *atomic.Pointer[peerpb.Sender]) (*query.Engine, error) {
 	state := read.state
 	if state.Catalog.Version() == 0 {
-		return nil, fmt.Errorf("%w: shard %d has not yet copied the catalog from first_shard_peers", errortype.ErrNotReady, r.member.Shard)
+		return nil, fmt.Errorf("%w: shard %d has not yet copied the catalog from first_shard_peers", errortype.ErrNotReady, r.shard)
 	}
 	schema := state.Catalog.Schema(epoch)
 	customers, err := r.customers.LoadNames(schema)
@@ -228,7 +228,7 @@ func (r *Router) newEngine(read ownRead, layer traffic.Layer, epoch traffic.Epoc
 		CatalogVersion:   state.Catalog.Version(),
 		CanReadRows:      true,
 		CanPull:          true,
-		CanRefine:        rangeCount == 0 && traffic.EpochAt(r.member.ReadClock())-epoch <= traffic.Epoch(traffic.PullWindow/traffic.EpochDuration),
+		CanRefine:        rangeCount == 0 && traffic.EpochAt(r.clock.ReadClock())-epoch <= traffic.Epoch(traffic.PullWindow/traffic.EpochDuration),
 	}
 	for _, number := range state.Catalog.ListLayerShards(layer) {
 		engine.Shards = append(engine.Shards, &shardSource{

@@ -24,7 +24,7 @@ const seriesConcurrency = 32
 
 // readExtent returns the times for which history can answer request.
 func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store.State, history.Extent, error) {
-	state, err := r.member.ReadState(ctx)
+	state, err := r.log.ReadState(ctx)
 	if err != nil {
 		return nil, history.Extent{}, err
 	}
@@ -45,7 +45,7 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 	if request = &resolved; err != nil {
 		return nil, history.Extent{}, err
 	}
-	retention := r.member.FindRetention()
+	retention := r.limits.FindRetention()
 	// A shard that has or had a shorter retention stores fewer epochs than this shard's retention implies.
 	storedCount := max(counted.Last+1-r.findHighestCutoff(state, request.Layer), 0)
 	extent := history.NewExtent(counted, time.Duration(min(storedCount, traffic.Epoch(retention.Summaries/traffic.EpochDuration)))*traffic.EpochDuration,
@@ -59,10 +59,10 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 	case request.ReadsTotalsTable(), request.Region == "" && !request.SplitByRegion && !request.HasSubset():
 		var db pebble.Reader
 		if r.isInLayer(state.Catalog, request.Layer) {
-			db = r.member.Store.HistoryDB()
+			db = r.store.HistoryDB()
 		}
 		extent, err = extent.IncludeReports(db, retention.Reports)
-		r.member.Node.ReportReadError(err)
+		r.replica.ReportReadError(err)
 	case state.Catalog.FeatureVersion() >= catalog.FourthFeatureVersion:
 		var zone *time.Location
 		if zone, err = epochs.FindBillingZone(state); zone != nil {
@@ -80,7 +80,7 @@ func (r *Router) findHighestCutoff(state *store.State, layer traffic.Layer) (hig
 	}
 	for _, number := range state.Catalog.ListLayerShards(layer) {
 		for _, member := range state.Catalog.Shard(number).Members {
-			report, _ := r.member.FindRecentReport(member.Name) // A cutoff never falls, so any age will do.
+			report, _ := r.reports.FindRecentReport(member.Name) // A cutoff never falls, so any age will do.
 			highest = max(highest, traffic.Epoch(report.GetCutoffEpoch()))
 		}
 	}
@@ -116,11 +116,11 @@ func (r *Router) queryHistory(ctx context.Context, state *store.State, request *
 
 // readHistory is one attempt of queryHistory.
 func (r *Router) readHistory(ctx context.Context, state *store.State, request *query.ShardRequest) (reply *query.ShardReply, err error) {
-	defer func() { r.member.Node.ReportReadError(err) }()
+	defer func() { r.replica.ReportReadError(err) }()
 	keys, selection := request.SelectStoredKeys()
 	isFleetOnly := request.Scope.Region == "" && !request.SplitByRegion && request.Subset == nil
 	if request.ReadsTotalsTable() {
-		roster := r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.NewRange(request.Epoch, request.EpochCount))
+		roster := r.epochs.LoadRangeRoster(state.Catalog, r.shard, history.NewRange(request.Epoch, request.EpochCount))
 		keys, isFleetOnly = aggregate.ListTotalKeys(roster.ListEdges(request.Scope)), true
 	}
 	snapshot, err := r.epochs.NewHistoryReader(state.Catalog).OpenSnapshot(ctx, history.Request{
@@ -182,7 +182,7 @@ func (r *Router) Series(ctx context.Context, request api.SeriesRequest) (api.Ser
 
 // hasEndedEdgeEpochs reports whether the scope of request has an edge in an epoch of its range that can be queried by now.
 func (r *Router) hasEndedEdgeEpochs(request query.Request) bool {
-	state := r.member.Store.State()
+	state := r.store.State()
 	last := min(traffic.EpochAt(request.End.Add(-time.Nanosecond)), r.epochs.FindFinishedEpoch(state))
 	selector := r.findSelector(state.Catalog, request.Subset())
 	for edge := range state.Catalog.ScanRecords(catalog.AnyShard, traffic.EpochAt(request.Start), last) {

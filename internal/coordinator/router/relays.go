@@ -10,7 +10,7 @@ import (
 func (r *Router) describeRelays(current *catalog.Catalog, shards []api.ShardStatus, own *peerpb.Report) (relays []api.RelayStatus) {
 	edgeCounts := map[int]map[string]uint32{}
 	for _, shard := range shards {
-		if report, isRecent := r.member.FindRecentReport(shard.Leader); shard.Leader == r.member.Name {
+		if report, isRecent := r.reports.FindRecentReport(shard.Leader); shard.Leader == r.name {
 			edgeCounts[shard.Shard] = own.GetRelayedEdgeCounts()
 		} else if isRecent {
 			edgeCounts[shard.Shard] = report.GetRelayedEdgeCounts()

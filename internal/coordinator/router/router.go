@@ -8,16 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/rivermark/sketchmon/internal/coordinator/backups"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/pulling"
 	"github.com/rivermark/sketchmon/internal/coordinator/rowquery"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
@@ -32,14 +30,26 @@ type Router struct {
 	// Budget limits the queries whose context it is attached to.
 	Budget *querybudget.Budget
 
-	member    *member.Member
-	epochs    *epochs.Service
-	syncer    *catalogsync.Syncer
-	customers *catalogsync.CustomerCache
-	ingest    *ingest.Server
-	pulls     *pulling.Service
-	rows      *rowquery.Reader
-	// readBackupStatus and apiURL are as in Config.
+	name       string
+	shard      int
+	store      *store.Store
+	clock      Clock
+	replica    Replica
+	log        Log
+	tasks      Tasks
+	peers      Peers
+	reports    Reports
+	membership Membership
+	features   Features
+	activity   Activity
+	limits     Limits
+	epochs     *epochs.Service
+	syncer     *catalogsync.Syncer
+	customers  *catalogsync.CustomerCache
+	ingest     *ingest.Server
+	pulls      *pulling.Service
+	rows       *rowquery.Reader
+	// readBackupStatus and apiURL are as in Dependencies.
 	readBackupStatus func() *backups.Status
 	apiURL           string
 	databases        geo.Databases
@@ -60,39 +70,37 @@ type Router struct {
 	firstEnd atomic.Pointer[firstEnd]
 }
 
-// Config holds the dependencies of a Router.
-type Config struct {
-	Member           *member.Member
-	Epochs           *epochs.Service
-	Syncer           *catalogsync.Syncer
-	Customers        *catalogsync.CustomerCache
-	Ingest           *ingest.Server
-	Databases        geo.Databases
-	ReadBackupStatus func() *backups.Status
-	// APIURL is the base URL of this coordinator's HTTP API.
-	APIURL     string
-	Registerer prometheus.Registerer
-}
-
 // New returns a router, and registers the metrics of the coordinator's status.
-func New(config Config) *Router {
+func New(dependencies Dependencies) *Router {
 	r := &Router{
-		member:           config.Member,
-		epochs:           config.Epochs,
-		syncer:           config.Syncer,
-		customers:        config.Customers,
-		ingest:           config.Ingest,
-		apiURL:           config.APIURL,
-		readBackupStatus: config.ReadBackupStatus,
-		databases:        config.Databases,
-		startedAt:        config.Member.ReadLocalClock(),
+		name:             dependencies.Name,
+		shard:            dependencies.Shard,
+		store:            dependencies.Store,
+		clock:            dependencies.Clock,
+		replica:          dependencies.Replica,
+		log:              dependencies.Log,
+		tasks:            dependencies.Tasks,
+		peers:            dependencies.Peers,
+		reports:          dependencies.Reports,
+		membership:       dependencies.Membership,
+		features:         dependencies.Features,
+		activity:         dependencies.Activity,
+		limits:           dependencies.Limits,
+		epochs:           dependencies.Epochs,
+		syncer:           dependencies.Syncer,
+		customers:        dependencies.Customers,
+		ingest:           dependencies.Ingest,
+		pulls:            dependencies.Pulls,
+		apiURL:           dependencies.APIURL,
+		readBackupStatus: dependencies.ReadBackupStatus,
+		databases:        dependencies.Databases,
+		startedAt:        dependencies.Clock.ReadLocalClock(),
 		peerRanges:       make(queryLimit, maxPeerRangeCount),
 		peerEpochs:       newEpochLimit(),
 	}
 	r.Budget = r.newBudget()
-	r.pulls = pulling.NewService(config.Member, config.Epochs, config.Ingest, config.Registerer)
-	r.rows = rowquery.NewReader(config.Member.Shard, config.Member.Store.HistoryDB)
-	r.registerMetrics(config.Registerer)
+	r.rows = rowquery.NewReader(dependencies.Shard, dependencies.Store.HistoryDB)
+	r.registerMetrics(dependencies.Registerer)
 	return r
 }
 
@@ -106,5 +114,5 @@ func (r *Router) Explain(ctx context.Context, direction traffic.Direction, name 
 	if edge == nil || edge.IsRemoved() {
 		return allocator.EdgeExplanation{}, fmt.Errorf("%w: edge %q is not enrolled", query.ErrNotFound, name)
 	}
-	return peer.DecodeJSON[allocator.EdgeExplanation](r.member.CallLeader(edge.Shard).ExplainEdge(ctx, &peerpb.EdgeDirection{Id: uint32(edge.ID), Direction: uint32(direction)}))
+	return peer.DecodeJSON[allocator.EdgeExplanation](r.peers.CallLeader(edge.Shard).ExplainEdge(ctx, &peerpb.EdgeDirection{Id: uint32(edge.ID), Direction: uint32(direction)}))
 }

@@ -40,7 +40,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 			return nil, fmt.Errorf("%w: the shard of edge %q does not reply; repair it, or export the regions of the other shards", query.ErrUnavailable, gap.Edge)
 		}
 	}
-	state := r.member.Store.State()
+	state := r.store.State()
 	customers, err := r.customers.LoadNames(state.Catalog.Schema(answer.Epoch))
 	if err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func (r *Router) readExportPage(ctx context.Context, state *store.State, number 
 	ctx, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
 	defer cancel()
 	message := &peerpb.QueryRequest{Sender: r.describeSender(state), Query: query.EncodeShardRequest(request)}
-	reply, err := r.member.ReadShardWithin(number, api.HistoryTimeout).ExportRows(ctx, message)
+	reply, err := r.peers.ReadShardWithin(number, api.HistoryTimeout).ExportRows(ctx, message)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func (r *Router) readExportPage(ctx context.Context, state *store.State, number 
 }
 
 func (r *Router) writeExportPage(page *rowpb.ExportPage, number int, customers traffic.CustomerNames, write func(*api.SampleBatch) error) error {
-	current := r.member.Store.State().Catalog
+	current := r.store.State().Catalog
 	edges := map[[2]uint64]traffic.Edge{}
 	findEdge := func(id traffic.EdgeID, epoch traffic.Epoch) traffic.Edge {
 		key := [2]uint64{uint64(id), uint64(epoch)}
@@ -129,7 +129,7 @@ func (r *Router) joinGaps(gaps []*rowpb.Gap) (joined []api.SampleGap) {
 	slices.SortFunc(gaps, func(a, b *rowpb.Gap) int {
 		return cmp.Or(cmp.Compare(a.GetEdge(), b.GetEdge()), cmp.Compare(a.GetFirstEpoch(), b.GetFirstEpoch()))
 	})
-	current := r.member.Store.State().Catalog
+	current := r.store.State().Catalog
 	for index, gap := range gaps {
 		end := traffic.Epoch(gap.GetEndEpoch()).Start()
 		if previous := gaps[max(index-1, 0)]; previous.GetEdge() == gap.GetEdge() && previous.GetReason() == gap.GetReason() && previous.GetEndEpoch() == gap.GetFirstEpoch() {
@@ -150,14 +150,14 @@ func (r *Router) ExportRows(ctx context.Context, message *peerpb.QueryRequest) (
 	if _, err := r.syncer.ReachCatalogVersion(ctx, message.GetSender()); err != nil {
 		return nil, err
 	}
-	state, err := r.member.ReadState(ctx)
+	state, err := r.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
 	loadRoster := func(first, last traffic.Epoch) *aggregate.Roster {
-		return r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.Range{First: first, Last: last})
+		return r.epochs.LoadRangeRoster(state.Catalog, r.shard, history.Range{First: first, Last: last})
 	}
 	page, err := r.rows.ExportPage(ctx, state, loadRoster, r.findInterfaceName, r.bindSelector(state, query.DecodeShardRequest(message.GetQuery())))
-	r.member.Node.ReportReadError(err)
+	r.replica.ReportReadError(err)
 	return &peerpb.ExportReply{Sender: r.describeSender(state), Page: page}, err
 }

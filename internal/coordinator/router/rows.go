@@ -19,7 +19,7 @@ import (
 
 // findRowTimeline returns the epochs that the sample rows of layer can answer for in a read from start on, which are those from FirstStored to Last.
 func (r *Router) findRowTimeline(state *store.State, layer traffic.Layer, start time.Time) (query.Timeline, error) {
-	timeline := query.Timeline{Last: samplerow.FindLastEpoch(r.member.ReadClock())}
+	timeline := query.Timeline{Last: samplerow.FindLastEpoch(r.clock.ReadClock())}
 	// A shard of an earlier release would read the request as one for its history.
 	if state.Catalog.FeatureVersion() < catalog.FourthFeatureVersion {
 		return timeline, fmt.Errorf("%w: sample rows are stored once every coordinator has been upgraded", query.ErrNotFound)
@@ -33,8 +33,8 @@ func (r *Router) findRowTimeline(state *store.State, layer traffic.Layer, start 
 	if !r.isInLayer(state.Catalog, layer) {
 		return timeline, nil
 	}
-	horizons, err := rowstore.ReadHorizons(r.member.Store.HistoryDB())
-	r.member.Node.ReportReadError(err)
+	horizons, err := rowstore.ReadHorizons(r.store.HistoryDB())
+	r.replica.ReportReadError(err)
 	timeline.FirstStored = max(timeline.FirstStored, traffic.Epoch(horizons.GetFirstMinute()))
 	return timeline, err
 }
@@ -59,7 +59,7 @@ func (r *Router) prefersRows(request *query.Request) bool {
 	if !request.MayReadRows || request.ShouldPull {
 		return false
 	}
-	state := r.member.Store.State()
+	state := r.store.State()
 	pulled := newPullTimeline(state, request.Layer, r.ChooseDefaultEpoch())
 	start, end := findRequestedTime(request)
 	if traffic.EpochAt(start) >= pulled.FindFirstPulledEpoch() {
@@ -73,7 +73,7 @@ func (r *Router) prefersRows(request *query.Request) bool {
 
 // resolveRows returns a state, its timeline of sample rows, and the epochs of that which overlap the time from start up to end.
 func (r *Router) resolveRows(ctx context.Context, layer traffic.Layer, start, end time.Time, isEndExact bool) (_ *store.State, timeline query.Timeline, first, last traffic.Epoch, _ error) {
-	state, err := r.member.ReadState(ctx)
+	state, err := r.log.ReadState(ctx)
 	if err == nil {
 		timeline, err = r.findRowTimeline(state, layer, start)
 	}
@@ -82,7 +82,7 @@ func (r *Router) resolveRows(ctx context.Context, layer traffic.Layer, start, en
 	case err != nil:
 	case first <= min(last, timeline.Last):
 		// Only a range until now may end early. In one with a past end, the edges are missing from the epochs whose rows are not due.
-		if end.Before(r.ChooseDefaultEpoch().End()) || isEndExact && !end.After(r.member.ReadClock()) {
+		if end.Before(r.ChooseDefaultEpoch().End()) || isEndExact && !end.After(r.clock.ReadClock()) {
 			timeline.Last = max(timeline.Last, last)
 		}
 	case timeline.FirstStored > timeline.Last:
@@ -164,9 +164,9 @@ func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) 
 
 // queryOwnRows answers a request that has Rows.
 func (r *Router) queryOwnRows(ctx context.Context, state *store.State, request *query.ShardRequest) (*query.ShardReply, error) {
-	roster := r.epochs.LoadRangeRoster(state.Catalog, r.member.Shard, history.NewRange(request.Epoch, request.EpochCount))
+	roster := r.epochs.LoadRangeRoster(state.Catalog, r.shard, history.NewRange(request.Epoch, request.EpochCount))
 	reply, err := r.rows.Query(ctx, state, roster, request)
-	r.member.Node.ReportReadError(err)
+	r.replica.ReportReadError(err)
 	if err == nil {
 		// An outage can have begun long before the range, so that no rows near it have the edge's load.
 		r.epochs.ApplyRecordedLoads(&reply.Coverage, request.Epoch, request.Direction)

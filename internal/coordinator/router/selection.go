@@ -32,7 +32,7 @@ func (r *Router) shareSelections(engine *query.Engine, state *store.State) {
 		ctx, cancel := context.WithTimeout(ctx, member.RemoteTimeout)
 		defer cancel()
 		message := &peerpb.QueryRequest{Sender: r.describeSender(state), MinRevision: minRevision, Query: query.EncodeShardRequest(&request)}
-		reply, err := r.member.ReadLeader(catalog.FirstShard).SelectKeys(ctx, message)
+		reply, err := r.peers.ReadLeader(catalog.FirstShard).SelectKeys(ctx, message)
 		if err != nil {
 			return nil, err
 		}
@@ -50,9 +50,9 @@ func (r *Router) shareSelections(engine *query.Engine, state *store.State) {
 
 // SelectKeys implements peerpb.CoordinatorServer. The caller checks the result against the shards' own replies, so this needs no barrier.
 func (r *Router) SelectKeys(ctx context.Context, message *peerpb.QueryRequest) (*peerpb.KeySelection, error) {
-	state, request := r.member.Store.State(), query.DecodeShardRequest(message.GetQuery())
+	state, request := r.store.State(), query.DecodeShardRequest(message.GetQuery())
 	if actual, expected := state.Catalog.Version(), message.GetSender().GetCatalogVersion(); actual != expected {
-		return nil, fmt.Errorf("%w: coordinator %s has catalog version %d, and the caller %d", errortype.ErrNotReady, r.member.Name, actual, expected)
+		return nil, fmt.Errorf("%w: coordinator %s has catalog version %d, and the caller %d", errortype.ErrNotReady, r.name, actual, expected)
 	}
 	engine, err := r.newEngine(newConfirmedRead(state), traffic.DefaultLayer, request.Epoch, 0, new(atomic.Pointer[peerpb.Sender]))
 	if err != nil {

@@ -40,7 +40,7 @@ func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*
 	defer querybudget.Pause(ctx)() // The engine only waits, and the shard charges its own work.
 	var reply versionedReply
 	var err error
-	if r := s.router; s.number == r.member.Shard {
+	if r := s.router; s.number == r.shard {
 		reply, err = r.queryOwnShard(ctx, s.read, request, s.isRange, true, s.revision.Load())
 	} else {
 		reply, err = s.queryRemoteShard(ctx, request)
@@ -70,17 +70,17 @@ func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.Shard
 		options = append(options, peer.HedgeOption{Delay: timeout / 2})
 		// Every edge that reports reaches the leader. Other callers stay spread over the members, each of which has its own rate limit.
 		if caller.IsPrivileged {
-			options = append(options, r.member.OrderLeaderFirst(s.number))
+			options = append(options, r.peers.OrderLeaderFirst(s.number))
 		}
 	case s.isRange:
 		timeout = findRangeTimeout(ctx)
 		options = append(options, peer.HedgeOption{Delay: member.RemoteTimeout})
 	case r.epochs.IsLive(s.read.state, request.Epoch):
 		delay = r.findDelay(s.number)
-		options = append(options, r.member.OrderByDelay(s.number), peer.HedgeOption{Delay: delay.ChooseTimeout(minHedgeDelay, maxHedgeDelay)})
+		options = append(options, r.peers.OrderByDelay(s.number), peer.HedgeOption{Delay: delay.ChooseTimeout(minHedgeDelay, maxHedgeDelay)})
 	}
 	start := time.Now()
-	encoded, err := r.member.ReadShardWithin(s.number, timeout).QueryShard(ctx, message, options...)
+	encoded, err := r.peers.ReadShardWithin(s.number, timeout).QueryShard(ctx, message, options...)
 	if err != nil {
 		return reply, err
 	}
@@ -121,7 +121,7 @@ func noteSender(newer *atomic.Pointer[peerpb.Sender], sender *peerpb.Sender, sta
 }
 
 func (r *Router) describeSender(state *store.State) *peerpb.Sender {
-	return &peerpb.Sender{Shard: int32(r.member.Shard), CatalogVersion: state.Catalog.Version()}
+	return &peerpb.Sender{Shard: int32(r.shard), CatalogVersion: state.Catalog.Version()}
 }
 
 // QueryShard implements peerpb.CoordinatorServer.
@@ -142,16 +142,16 @@ func (r *Router) QueryShard(ctx context.Context, message *peerpb.QueryRequest) (
 		ctx = r.Budget.Attach(ctx)
 	}
 	minRevision := message.MinRevision
-	isFromFollower := int(message.Sender.GetShard()) == r.member.Shard
+	isFromFollower := int(message.Sender.GetShard()) == r.shard
 	if isFromFollower {
 		// The follower's barrier is likely to show what this replica has by now.
-		minRevision = max(minRevision, r.member.Store.State().Epoch(request.Epoch).Revision())
+		minRevision = max(minRevision, r.store.State().Epoch(request.Epoch).Revision())
 	}
-	read := newConfirmedRead(r.member.Store.State())
+	read := newConfirmedRead(r.store.State())
 	switch {
 	case message.IsRange:
 		var state *store.State
-		if state, err = r.member.ReadState(ctx); err != nil {
+		if state, err = r.log.ReadState(ctx); err != nil {
 			return nil, err
 		}
 		read = newConfirmedRead(state)
@@ -174,6 +174,6 @@ func (r *Router) QueryShard(ctx context.Context, message *peerpb.QueryRequest) (
 	if err != nil {
 		return nil, err
 	}
-	sender := &peerpb.Sender{Shard: int32(r.member.Shard), CatalogVersion: reply.catalogVersion}
+	sender := &peerpb.Sender{Shard: int32(r.shard), CatalogVersion: reply.catalogVersion}
 	return &peerpb.QueryReply{Sender: sender, Reply: query.EncodeShardReply(reply.ShardReply)}, nil
 }

@@ -34,7 +34,7 @@ func (r *Router) ReportStatus(context.Context, *emptypb.Empty) (*peerpb.Report, 
 }
 
 func (r *Router) newReport() *peerpb.Report {
-	node := r.member.Node.Status()
+	node := r.replica.Status()
 	var unknownEdgeIDs []uint32
 	for _, id := range r.ingest.ListUnknownEdges() {
 		unknownEdgeIDs = append(unknownEdgeIDs, uint32(id))
@@ -43,18 +43,18 @@ func (r *Router) newReport() *peerpb.Report {
 	return &peerpb.Report{
 		UnenrolledHosts:    hosts,
 		Backup:             r.encodeBackupStatus(),
-		SilentShards:       r.member.ListSilentShards(),
-		UnknownShards:      r.member.ListUnknownShards(),
+		SilentShards:       r.reports.ListSilentShards(),
+		UnknownShards:      r.reports.ListUnknownShards(),
 		UnknownEdgeIds:     unknownEdgeIDs,
-		IsStarting:         r.member.ReadLocalClock().Sub(r.startedAt) < ingest.RecentCallerAge,
+		IsStarting:         r.clock.ReadLocalClock().Sub(r.startedAt) < ingest.RecentCallerAge,
 		CatalogError:       r.syncer.DescribeCopyFailure(),
 		ApiUrl:             r.apiURL,
-		FeatureVersion:     uint32(r.member.Store.State().FeatureVersion),
-		CutoffEpoch:        int64(r.member.Store.State().Cutoff),
-		HistorySpace:       r.member.DescribeHistorySpace(),
+		FeatureVersion:     uint32(r.store.State().FeatureVersion),
+		CutoffEpoch:        int64(r.store.State().Cutoff),
+		HistorySpace:       r.limits.DescribeHistorySpace(),
 		HistoryUsage:       r.readUsage(),
 		UnendedSpan:        r.describeUnendedSpan(),
-		HighestEpoch:       int64(r.member.Store.State().HighestEpoch),
+		HighestEpoch:       int64(r.store.State().HighestEpoch),
 		State:              node.State,
 		WaitingFor:         node.WaitingFor,
 		Generation:         node.Generation,
@@ -65,8 +65,8 @@ func (r *Router) newReport() *peerpb.Report {
 		ActiveEdgeCount:    int64(r.ingest.CountActiveEdges()),
 		RelayedEdgeCounts:  r.ingest.CountRelayedEdges(),
 		BacklogCount:       int64(r.ingest.BacklogCount()),
-		CatalogVersion:     r.member.Store.State().Catalog.Version(),
-		UnixNanoseconds:    r.member.ReadLocalClock().UnixNano(),
+		CatalogVersion:     r.store.State().Catalog.Version(),
+		UnixNanoseconds:    r.clock.ReadLocalClock().UnixNano(),
 	}
 }
 
@@ -81,14 +81,14 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 		calls.Go(func() { allocation = r.fetchAllocation(ctx, options.ListsAllRegions) })
 	}
 	if !options.OmitShards {
-		r.member.RefreshReports(ctx)
+		r.reports.RefreshReports(ctx)
 	}
 	calls.Wait()
-	current := r.member.Store.State().Catalog
+	current := r.store.State().Catalog
 	own := r.newReport()
 	schema := current.NewestSchema()
 	status := api.Status{
-		Name:          r.member.Name,
+		Name:          r.name,
 		Ready:         own.Leader != "" && slices.Contains([]string{"follower", "leader"}, own.State) && current.Version() > 0,
 		Sketch:        schema.Sketch,
 		Dimensions:    append([]traffic.Dimension{}, schema.Dimensions...),
@@ -102,18 +102,18 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 	if current.Version() > 0 { // An empty catalog says nothing of the cluster.
 		status.FeatureVersion = current.FeatureVersion()
 	}
-	if status.CopyReason = r.member.DescribeCopy(); status.CopyReason != "" {
-		own.State, own.WaitingFor = "copy", r.member.Node.ListOlderMembers()
+	if status.CopyReason = r.activity.DescribeCopy(); status.CopyReason != "" {
+		own.State, own.WaitingFor = "copy", r.replica.ListOlderMembers()
 		// A drill is ready for queries. Beside the live shard, or after its retirement, a client should ask another coordinator.
-		status.Ready = status.Ready && r.member.Store.State().Recovery != nil
+		status.Ready = status.Ready && r.store.State().Recovery != nil
 	}
-	if epoch, exists := r.member.Store.State().FindUnconfirmedEpoch(); exists {
+	if epoch, exists := r.store.State().FindUnconfirmedEpoch(); exists {
 		status.UnconfirmedEpoch = &epoch
 	}
 	if options.OmitShards {
 		return status, nil
 	}
-	for _, described := range r.member.ListShards(current) {
+	for _, described := range r.membership.ListShards(current) {
 		shardStatus := r.describeShardStatus(current, described, own)
 		status.Shards = append(status.Shards, shardStatus)
 		if described.Number == catalog.FirstShard {
@@ -142,7 +142,7 @@ func (r *Router) fetchAllocation(ctx context.Context, listsAllRegions bool) *all
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	planner := r.member.CallLeader(r.member.Store.State().Catalog.FindPlanningShard(query.FindLayer(ctx)))
+	planner := r.peers.CallLeader(r.store.State().Catalog.FindPlanningShard(query.FindLayer(ctx)))
 	allocation, err := peer.DecodeJSON[allocator.FleetExplanation](planner.ExplainFleet(ctx, &peerpb.ExplanationRequest{ListsAllRegions: listsAllRegions}))
 	if err != nil {
 		return nil
@@ -169,9 +169,9 @@ func (r *Router) listUnknownEdges(current *catalog.Catalog) []traffic.EdgeID {
 
 // listRecentReports returns the reports of the other coordinators that are reachable.
 func (r *Router) listRecentReports(current *catalog.Catalog) (reports []*peerpb.Report) {
-	for _, described := range r.member.ListShards(current) {
+	for _, described := range r.membership.ListShards(current) {
 		for _, member := range described.Members {
-			if report, isRecent := r.member.FindRecentReport(member.Name); isRecent {
+			if report, isRecent := r.reports.FindRecentReport(member.Name); isRecent {
 				reports = append(reports, report.Report)
 			}
 		}
@@ -190,9 +190,9 @@ func (r *Router) describeShardStatus(current *catalog.Catalog, described catalog
 	}
 	reports := map[string]*peerpb.Report{}
 	for _, member := range described.Members {
-		recent, isReachable := r.member.FindRecentReport(member.Name)
+		recent, isReachable := r.reports.FindRecentReport(member.Name)
 		report := recent.Report
-		if member.Name == r.member.Name {
+		if member.Name == r.name {
 			report = own
 		} else if !isReachable {
 			report = &peerpb.Report{State: "unreachable", ApiUrl: recent.GetApiUrl(), IsStarting: true}
@@ -215,10 +215,10 @@ func (r *Router) describeShardStatus(current *catalog.Catalog, described catalog
 			status.Term = report.Term
 		}
 	}
-	if described.Number == r.member.Shard { // the local view is newer than any report
+	if described.Number == r.shard { // the local view is newer than any report
 		status.Leader = own.Leader
 		status.Term = own.Term
-		for _, member := range r.member.Node.Status().Members {
+		for _, member := range r.replica.Status().Members {
 			if index := slices.IndexFunc(status.Coordinators, func(listed api.CoordinatorStatus) bool { return listed.Name == member.Name }); index >= 0 {
 				status.Coordinators[index].IsLearner = !member.IsVoter
 			}
@@ -244,23 +244,23 @@ func (r *Router) registerMetrics(registerer prometheus.Registerer) {
 			return 0
 		})
 	}
-	addFlag("leader", "1 if this coordinator leads its shard.", r.member.IsLeader)
+	addFlag("leader", "1 if this coordinator leads its shard.", r.replica.IsLeader)
 	addFlag("preferred_leader", "1 if the shard shares its machines, and this coordinator should lead it.",
 		func() bool {
-			return r.member.Store.State().Catalog.FindPreferredLeader(r.member.Shard) == r.member.Name
+			return r.store.State().Catalog.FindPreferredLeader(r.shard) == r.name
 		})
 	addGauge("clock_offset_seconds", "This machine's clock minus the median of the shard's clocks.",
-		func() float64 { return r.member.ReadLocalClock().Sub(r.member.ReadClock()).Seconds() })
+		func() float64 { return r.clock.ReadLocalClock().Sub(r.clock.ReadClock()).Seconds() })
 	addGauge("catalog_version", "Changes applied to this replica's roster, contract, schemas and shard map.",
-		func() float64 { return float64(r.member.Store.State().Catalog.Version()) })
+		func() float64 { return float64(r.store.State().Catalog.Version()) })
 	addGauge("refused_hosts", "Hosts that were refused with an authentic join token, and are missing from answers.",
-		func() float64 { return float64(len(r.member.Store.State().Catalog.ListRefusedHosts())) })
+		func() float64 { return float64(len(r.store.State().Catalog.ListRefusedHosts())) })
 	addGauge("pending_joins", "Joins that this shard has stored, and that wait for the first shard.",
-		func() float64 { return float64(len(r.member.Store.State().PendingJoins)) })
+		func() float64 { return float64(len(r.store.State().PendingJoins)) })
 	addGauge("ignored_hosts", "Hosts that have lately presented here a false or leaked join token, or the credential of a removed or unknown edge.",
 		func() float64 { return float64(len(r.ingest.ListIgnoredHosts()) + len(r.ingest.ListUnknownEdges())) })
 	addGauge("highest_epoch", "The highest epoch for which the shard has accepted a summary.",
-		func() float64 { return float64(r.member.Store.State().HighestEpoch) })
+		func() float64 { return float64(r.store.State().HighestEpoch) })
 	addGauge("cutoff_epoch", "The first epoch whose summaries are retained.",
-		func() float64 { return float64(r.member.Store.State().Cutoff) })
+		func() float64 { return float64(r.store.State().Cutoff) })
 }

@@ -11,7 +11,7 @@ import (
 // listLocalHosts returns the hosts that this coordinator knows and the catalog lacks.
 func (r *Router) listLocalHosts() []api.UnenrolledHost {
 	var hosts []api.UnenrolledHost
-	for _, join := range r.member.Store.State().ListPendingJoins() {
+	for _, join := range r.store.State().ListPendingJoins() {
 		hosts = append(hosts, api.UnenrolledHost{Name: join.Name, State: api.HostPending, Region: join.Region, JoinToken: join.JoinToken, FirstEpoch: join.FirstEpoch})
 	}
 	for _, host := range r.ingest.ListIgnoredHosts() {

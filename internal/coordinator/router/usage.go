@@ -15,20 +15,20 @@ import (
 
 // readUsage returns history.ReadUsage of this shard, or nil.
 func (r *Router) readUsage() *historypb.Usage {
-	usage, err := history.ReadUsage(r.member.Store.HistoryDB())
-	r.member.Node.ReportReadError(err)
+	usage, err := history.ReadUsage(r.store.HistoryDB())
+	r.replica.ReportReadError(err)
 	return usage
 }
 
 // isInLayer reports whether this coordinator's shard is in layer. Otherwise its own history says nothing of what that layer retains.
 func (r *Router) isInLayer(current *catalog.Catalog, layer traffic.Layer) bool {
-	return current.Shard(r.member.Shard).Layer.Name == layer
+	return current.Shard(r.shard).Layer.Name == layer
 }
 
 // listUsages returns the newest known usage of history of each shard of layer that has reported.
 func (r *Router) listUsages(current *catalog.Catalog, layer traffic.Layer) (usages []*historypb.Usage) {
 	for _, number := range current.ListLayerShards(layer) {
-		if number == r.member.Shard {
+		if number == r.shard {
 			usages = append(usages, r.readUsage())
 			continue
 		}
@@ -36,7 +36,7 @@ func (r *Router) listUsages(current *catalog.Catalog, layer traffic.Layer) (usag
 		var newestTime time.Time
 		for _, member := range current.Shard(number).Members {
 			// A shard refuses a range that it has evicted since, so any age will do.
-			if report, _ := r.member.FindRecentReport(member.Name); report.GetHistoryUsage() != nil && report.Time().After(newestTime) {
+			if report, _ := r.reports.FindRecentReport(member.Name); report.GetHistoryUsage() != nil && report.Time().After(newestTime) {
 				newest, newestTime = report.GetHistoryUsage(), report.Time()
 			}
 		}
@@ -69,7 +69,7 @@ func (r *Router) describeHistory(usage *historypb.Usage) *api.HistoryStatus {
 	if usage == nil {
 		return nil
 	}
-	retention := r.member.FindRetention()
+	retention := r.limits.FindRetention()
 	status := &api.HistoryStatus{
 		BudgetBytes: usage.GetBudgetBytes(), CoarseningFactor: 1 << usage.GetCoarsening(), OverloadFactor: 1 << usage.GetOverloadCoarsening(),
 		BytesAfter30Days: history.ProjectBytes(usage, retention.Summaries, retention.Reports, 30*24*time.Hour),

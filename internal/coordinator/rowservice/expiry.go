@@ -17,12 +17,12 @@ const (
 )
 
 func (s *Service) runExpiry(ctx context.Context) {
-	s.member.RepeatAsLeader(ctx, "delete expired sample rows", expiryInterval, commandTimeout, func(ctx context.Context) error {
+	s.tasks.RepeatAsLeader(ctx, "delete expired sample rows", expiryInterval, commandTimeout, func(ctx context.Context) error {
 		if !s.isActive() {
 			s.metrics.storedBytes.Set(0)
 			return nil
 		}
-		db := s.member.Store.HistoryDB()
+		db := s.store.HistoryDB()
 		horizons, err := rowstore.ReadHorizons(db)
 		if err != nil {
 			return err
@@ -32,8 +32,8 @@ func (s *Service) runExpiry(ctx context.Context) {
 			return err
 		}
 		// The cutoff, unlike the wall clock, cannot jump.
-		cutoff := s.member.Store.State().Cutoff
-		target, storedBytes, err := chooseHorizons(horizons, first, cutoff, uint64(s.member.FindHistoryBudget().RowBytes), func(candidate *rowpb.Horizons) (uint64, error) {
+		cutoff := s.store.State().Cutoff
+		target, storedBytes, err := chooseHorizons(horizons, first, cutoff, uint64(s.limits.FindHistoryBudget().RowBytes), func(candidate *rowpb.Horizons) (uint64, error) {
 			return rowstore.EstimateBytes(db, candidate)
 		})
 		if s.metrics.storedBytes.Set(float64(storedBytes)); err != nil || target == nil {

@@ -33,8 +33,8 @@ type planning struct {
 func (s *Service) runPlanner(ctx context.Context) {
 	state := &planning{}
 	for wasFailing := false; ctx.Err() == nil; {
-		watch := s.member.NewWatch().IgnoreStore()
-		epoch := traffic.EpochAt(s.member.ReadClock().Add(-planPhase)) - 1
+		watch := s.tasks.NewWatch().IgnoreStore()
+		epoch := traffic.EpochAt(s.clock.ReadClock().Add(-planPhase)) - 1
 		var err error
 		if !s.isActive() {
 			s.plans.Store(nil)
@@ -46,7 +46,7 @@ func (s *Service) runPlanner(ctx context.Context) {
 			cancel()
 		}
 		if err != nil && !wasFailing && ctx.Err() == nil {
-			s.member.Logger.Warn("plan the weights of sample rows", "error", err)
+			s.logger.Warn("plan the weights of sample rows", "error", err)
 		}
 		wasFailing = err != nil
 		watch.Wait(ctx, planPhase)
@@ -55,7 +55,7 @@ func (s *Service) runPlanner(ctx context.Context) {
 
 // planEpoch publishes the plans of epoch, unless that has no summary.
 func (s *Service) planEpoch(ctx context.Context, state *planning, epoch traffic.Epoch) error {
-	stored := s.member.Store.State()
+	stored := s.store.State()
 	if stored.Epoch(epoch).Stored.IsEmpty() {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (s *Service) planEpoch(ctx context.Context, state *planning, epoch traffic.
 	s.cost = s.cost.Decay()
 	cost, classCounts := s.cost, s.classPacketCounts
 	s.mutex.Unlock()
-	rowCount := cost.ChooseRowCount(state.summaryBytes, min(float64(s.member.FindHistoryBudget().RowTargetBytes), maxDirectionBytes*float64(len(directions))), len(directions))
+	rowCount := cost.ChooseRowCount(state.summaryBytes, min(float64(s.limits.FindHistoryBudget().RowTargetBytes), maxDirectionBytes*float64(len(directions))), len(directions))
 	plans := &rowpb.Plans{Epoch: int64(epoch), Directions: []*rowpb.Plan{{}, {}}}
 	for _, direction := range directions {
 		demand, err := readDemand(merged.SelectDirection(direction))
@@ -100,7 +100,7 @@ func (s *Service) planEpoch(ctx context.Context, state *planning, epoch traffic.
 
 func (s *Service) planDirection(ctx context.Context, state *planning, direction traffic.Direction, epoch traffic.Epoch, demand samplerow.Demand, rowCount float64) (*rowpb.Plan, error) {
 	if state.planners[direction] == nil {
-		table, err := rowstore.ReadNewestTable(s.member.Store.HistoryDB(), direction)
+		table, err := rowstore.ReadNewestTable(s.store.HistoryDB(), direction)
 		if err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ package rowservice
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/rowstore"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
@@ -27,7 +27,15 @@ import (
 
 // Service is safe for concurrent use.
 type Service struct {
-	member  *member.Member
+	shard   int
+	store   *store.Store
+	logger  *slog.Logger
+	clock   Clock
+	replica Replica
+	log     Log
+	tasks   Tasks
+	peers   Peers
+	limits  Limits
 	epochs  *epochs.Service
 	metrics metrics
 	queue   queue
@@ -65,22 +73,36 @@ type metrics struct {
 	baseWeights                              *prometheus.GaugeVec
 }
 
-// NewService returns the service of self's shard.
-func NewService(self *member.Member, shardEpochs *epochs.Service, registerer prometheus.Registerer) *Service {
+// NewService returns the service of one shard.
+func NewService(dependencies Dependencies, shardEpochs *epochs.Service, registerer prometheus.Registerer) *Service {
 	const prefix = "sketchmon_coordinator_sample_row_"
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
-	return &Service{member: self, epochs: shardEpochs, invalidLog: rate.Sometimes{Interval: time.Second}, queue: queue{signal: make(chan struct{}, 1)}, metrics: metrics{
-		receivedBytes: newCounter("bytes_total", "Payload bytes of the sample rows that edges have sent."),
-		storedRows:    newCounter("count_total", "Sample rows that this coordinator has committed."),
-		invalidBlocks: newCounter("invalid_blocks_total", "Blocks of sample rows that failed validation, and were dropped."),
-		storedBytes:   factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "disk_bytes", Help: "Size of the stored sample rows, on the leader."}),
-		baseWeights: factory.NewGaugeVec(prometheus.GaugeOpts{
-			Name: prefix + "base_weight", Help: "Packets that a sample row of a large customer stands for, on the leader.",
-		}, []string{"direction"}),
-	}}
+	return &Service{
+		shard:      dependencies.Shard,
+		store:      dependencies.Store,
+		logger:     dependencies.Logger,
+		clock:      dependencies.Clock,
+		replica:    dependencies.Replica,
+		log:        dependencies.Log,
+		tasks:      dependencies.Tasks,
+		peers:      dependencies.Peers,
+		limits:     dependencies.Limits,
+		epochs:     shardEpochs,
+		invalidLog: rate.Sometimes{Interval: time.Second},
+		queue:      queue{signal: make(chan struct{}, 1)},
+		metrics: metrics{
+			receivedBytes: newCounter("bytes_total", "Payload bytes of the sample rows that edges have sent."),
+			storedRows:    newCounter("count_total", "Sample rows that this coordinator has committed."),
+			invalidBlocks: newCounter("invalid_blocks_total", "Blocks of sample rows that failed validation, and were dropped."),
+			storedBytes:   factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "disk_bytes", Help: "Size of the stored sample rows, on the leader."}),
+			baseWeights: factory.NewGaugeVec(prometheus.GaugeOpts{
+				Name: prefix + "base_weight", Help: "Packets that a sample row of a large customer stands for, on the leader.",
+			}, []string{"direction"}),
+		},
+	}
 }
 
 // Run does the leader's work until ctx ends.
@@ -104,9 +126,9 @@ func (s *Service) ReadTable(request *rowpb.TableRequest) (*rowpb.Table, error) {
 	if table := served.Load(); table != nil && table.GetId() == request.GetId() {
 		return table, nil
 	}
-	table, err := rowstore.ReadTable(s.member.Store.HistoryDB(), traffic.Direction(request.GetDirection()), request.GetId())
-	if s.member.Node.ReportReadError(err); err == nil && table == nil {
-		err = status.Errorf(codes.NotFound, "shard %d has no row table %x", s.member.Shard, request.GetId())
+	table, err := rowstore.ReadTable(s.store.HistoryDB(), traffic.Direction(request.GetDirection()), request.GetId())
+	if s.replica.ReportReadError(err); err == nil && table == nil {
+		err = status.Errorf(codes.NotFound, "shard %d has no row table %x", s.shard, request.GetId())
 	}
 	if err == nil {
 		served.Store(table)
@@ -116,7 +138,7 @@ func (s *Service) ReadTable(request *rowpb.TableRequest) (*rowpb.Table, error) {
 
 // isActive reports whether this coordinator may change the sample rows.
 func (s *Service) isActive() bool {
-	return s.member.IsLeader() && !s.member.Node.IsCopy() && s.member.Store.State().Catalog.FeatureVersion() >= catalog.FourthFeatureVersion
+	return s.replica.IsLeader() && !s.replica.IsCopy() && s.store.State().Catalog.FeatureVersion() >= catalog.FourthFeatureVersion
 }
 
 var errInactive = errors.New("this coordinator does not lead a shard that stores sample rows")
@@ -126,5 +148,5 @@ func (s *Service) proposeCommand(ctx context.Context, command *rowpb.Command) er
 	if err != nil {
 		return err
 	}
-	return s.member.ProposeCommand(ctx, encoded)
+	return s.log.ProposeCommand(ctx, encoded)
 }

@@ -81,7 +81,7 @@ func (q *queue) finish(taken []*submission) {
 func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
 	s.metrics.receivedBytes.Add(float64(proto.Size(request)))
 	// The catalog precedes each decision, so no earlier activation than a receipt's has made one.
-	current := s.member.Store.State().Catalog
+	current := s.store.State().Catalog
 	parts := map[int]*peerpb.ForwardedRows{}
 	for _, block := range request.GetBlocks() {
 		if _, err := samplerow.CheckBlockHeader(block); err != nil {
@@ -91,7 +91,7 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 		for offset := range samplerow.MinuteEpochCount {
 			owner, _ := current.FindOwner(edge, traffic.Epoch(block.GetMinute()+int64(offset)))
 			if owner == catalog.AnyShard {
-				owner = s.member.Shard
+				owner = s.shard
 			}
 			if parts[owner] == nil {
 				parts[owner] = &peerpb.ForwardedRows{Edge: uint32(edge), IsUrgent: request.GetIsUrgent()}
@@ -107,13 +107,13 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 	replies := make([]*rowpb.SubmitResponse, len(owners))
 	var forwards sync.WaitGroup
 	for index, owner := range owners {
-		if owner == s.member.Shard {
+		if owner == s.shard {
 			continue
 		}
 		forwards.Go(func() {
 			var err error
 			// A shard that is down defers its own minutes, and delays no other's.
-			if replies[index], err = s.member.ReadShardWithin(owner, forwardTimeout).SubmitRows(ctx, parts[owner]); err != nil {
+			if replies[index], err = s.peers.ReadShardWithin(owner, forwardTimeout).SubmitRows(ctx, parts[owner]); err != nil {
 				replies[index] = &rowpb.SubmitResponse{}
 				for _, block := range parts[owner].GetBlocks() {
 					replies[index].DeferredMinutes = append(replies[index].DeferredMinutes, block.GetMinute())
@@ -122,8 +122,8 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 		})
 	}
 	var err error
-	if index := slices.Index(owners, s.member.Shard); index >= 0 {
-		replies[index], err = s.storeBlocks(ctx, parts[s.member.Shard])
+	if index := slices.Index(owners, s.shard); index >= 0 {
+		replies[index], err = s.storeBlocks(ctx, parts[s.shard])
 	}
 	if forwards.Wait(); err != nil {
 		return nil, err
@@ -132,7 +132,7 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 	for index, owner := range owners {
 		response.DeferredMinutes = append(response.DeferredMinutes, replies[index].GetDeferredMinutes()...)
 		response.Receipts = append(response.Receipts, &rowpb.Receipt{
-			Shard: uint32(owner), Generation: current.Recoveries().FindActivation(owner).Generation, Epoch: int64(traffic.EpochAt(s.member.ReadClock())),
+			Shard: uint32(owner), Generation: current.Recoveries().FindActivation(owner).Generation, Epoch: int64(traffic.EpochAt(s.clock.ReadClock())),
 		})
 	}
 	return response, nil
@@ -152,7 +152,7 @@ func (h PeerHandler) SubmitRows(ctx context.Context, request *peerpb.ForwardedRo
 // storeBlocks returns once the writer has decided on the epochs of request.
 func (s *Service) storeBlocks(ctx context.Context, request *peerpb.ForwardedRows) (*rowpb.SubmitResponse, error) {
 	if !s.isActive() {
-		return nil, fmt.Errorf("%w of shard %d", errortype.ErrNotLeader, s.member.Shard)
+		return nil, fmt.Errorf("%w of shard %d", errortype.ErrNotLeader, s.shard)
 	}
 	if len(request.GetEpochMasks()) != len(request.GetBlocks()) {
 		return nil, fmt.Errorf("the request has %d epoch masks for %d blocks", len(request.GetEpochMasks()), len(request.GetBlocks()))
@@ -171,5 +171,5 @@ func (s *Service) storeBlocks(ctx context.Context, request *peerpb.ForwardedRows
 
 func (s *Service) dropInvalidBlock(edge traffic.EdgeID, cause error) {
 	s.metrics.invalidBlocks.Inc()
-	s.invalidLog.Do(func() { s.member.Logger.Warn("sample rows refused", "edge", edge, "error", cause) })
+	s.invalidLog.Do(func() { s.logger.Warn("sample rows refused", "edge", edge, "error", cause) })
 }

@@ -40,7 +40,7 @@ type queuedBlock struct {
 // runWriter writes the queue in each epoch, once the edges have sent the blocks that were due in it.
 func (s *Service) runWriter(ctx context.Context) {
 	for ctx.Err() == nil {
-		now := s.member.ReadClock()
+		now := s.clock.ReadClock()
 		select {
 		case <-ctx.Done():
 		case <-time.After(traffic.EpochAt(now.Add(-samplerow.WritePhase)).End().Add(samplerow.WritePhase).Sub(now)):
@@ -119,7 +119,7 @@ func (s *Service) addSegment(ctx context.Context, command *rowpb.Command, blocks
 		}
 	}
 	admission, err := s.newAdmission(blocks, rowCount)
-	if s.member.Node.ReportReadError(err); err != nil {
+	if s.replica.ReportReadError(err); err != nil {
 		return err
 	}
 	sentBytes := 0
@@ -175,8 +175,8 @@ type admission struct {
 }
 
 func (s *Service) newAdmission(blocks []queuedBlock, rowCount int) (*admission, error) {
-	minute, direction, db := traffic.Epoch(blocks[0].GetMinute()), traffic.Direction(blocks[0].GetDirection()), s.member.Store.HistoryDB()
-	a := &admission{state: s.member.Store.State(), shard: s.member.Shard, minute: minute, builder: rowstore.NewBuilder(minute, direction, rowCount)}
+	minute, direction, db := traffic.Epoch(blocks[0].GetMinute()), traffic.Direction(blocks[0].GetDirection()), s.store.HistoryDB()
+	a := &admission{state: s.store.State(), shard: s.shard, minute: minute, builder: rowstore.NewBuilder(minute, direction, rowCount)}
 	a.builder.FindRises = s.findRises
 	horizons, err := rowstore.ReadHorizons(db)
 	if err != nil {
@@ -188,7 +188,7 @@ func (s *Service) newAdmission(blocks []queuedBlock, rowCount int) (*admission, 
 		edges.Add(block.submission.GetEdge())
 	}
 	for offset := range a.checksums {
-		if a.checksums[offset], a.conflicts[offset], err = s.member.Store.ReadChecksums(a.state, minute+traffic.Epoch(offset), edges); err != nil {
+		if a.checksums[offset], a.conflicts[offset], err = s.store.ReadChecksums(a.state, minute+traffic.Epoch(offset), edges); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,53 @@
+package planning
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/proto/peerpb"
+)
+
+// Dependencies is what the package needs from its coordinator. member.Member and replica.Node implement
+// the interfaces, and document their methods.
+type Dependencies struct {
+	Name    string
+	Shard   int
+	Store   *store.Store
+	Logger  *slog.Logger
+	Clock   Clock
+	Replica Replica
+	Log     Log
+	Tasks   Tasks
+	Peers   Peers
+}
+
+// Clock reads the shard's clock.
+type Clock interface {
+	ReadClock() time.Time
+}
+
+// Replica is this coordinator's node of its shard's Raft group.
+type Replica interface {
+	IsLeader() bool
+	Leadership() (replica.Leadership, <-chan struct{})
+}
+
+// Log is the shard's replicated log. Its methods need a quorum.
+type Log interface {
+	ProposeCommand(ctx context.Context, command []byte) error
+}
+
+// Tasks schedules background work.
+type Tasks interface {
+	RepeatAsLeader(ctx context.Context, name string, interval, timeout time.Duration, task func(context.Context) error)
+	RepeatOnChange(ctx context.Context, name string, interval, timeout time.Duration, task func(context.Context) error, offsets ...time.Duration)
+}
+
+// Peers calls other coordinators.
+type Peers interface {
+	CallShard(number int) peerpb.CoordinatorClient
+	CallLeader(number int) peerpb.CoordinatorClient
+}
