@@ -141,7 +141,10 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		return nil, err
 	}
 	customers := catalogsync.NewCustomerCache(self.Store)
-	syncer := catalogsync.NewSyncer(self, customers)
+	syncer := catalogsync.NewSyncer(catalogsync.Dependencies{
+		Name: self.Name, Shard: self.Shard, FirstShardPeers: self.FirstShardPeers, Seeds: config.Peers, Store: self.Store, Logger: self.Logger, Replica: self.Node,
+		Clock: self, Log: self, Tasks: self, Peers: self, Reports: self, Membership: self, Features: self, Activity: self,
+	}, customers)
 	epochDependencies := epochs.Dependencies{
 		Shard: self.Shard, Store: self.Store, Replica: self.Node,
 		Clock: self, Log: self, Tasks: self, Peers: self, Limits: self,
@@ -272,7 +275,6 @@ func openMember(config Config, options Options, secrets *secrets, registerer pro
 		IngestAddress:       config.Ingest.Address(),
 		FirstShardPeers:     config.FirstShardPeers,
 		ConfiguredRetention: config.describeRetention(),
-		Seeds:               config.Peers,
 		Store:               store.New(config.Shard),
 		Monitor:             member.NewMonitor(options.Now),
 		Logger:              options.Logger,

@@ -42,7 +42,10 @@ func TestCustomerUploadDoesNotBlockJoins(t *testing.T) {
 
 		var admin *catalogsync.Admin
 		join := must(peer.EncodeJSON(catalog.Join{JoinTokenHash: pki.HashToken(token.Token), Name: "host", TokenHash: pki.HashToken("host")}, nil))
-		admin = catalogsync.NewAdmin(catalogsync.NewSyncer(self, catalogsync.NewCustomerCache(self.Store)), catalogsync.AdminDependencies{
+		syncer := catalogsync.NewSyncer(catalogsync.Dependencies{
+			Store: self.Store, Logger: self.Logger, Replica: self.Node, Clock: self, Log: self, Peers: self, Features: self, Activity: self,
+		}, catalogsync.NewCustomerCache(self.Store))
+		admin = catalogsync.NewAdmin(syncer, catalogsync.AdminDependencies{
 			ReadAlerts: func(context.Context) (alert.State, error) { return alert.State{}, nil },
 			Query: func(context.Context, query.Request) (*query.Answer, error) {
 				joined := make(chan error, 1)

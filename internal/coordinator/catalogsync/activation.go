@@ -153,18 +153,18 @@ func (s *Syncer) adoptLog(ctx context.Context, leader, source surveyedMember, ve
 
 // SealShard implements peerpb.CoordinatorServer.
 func (s *Syncer) SealShard(ctx context.Context, request *peerpb.Seal) (*peerpb.MemberState, error) {
-	if err := s.member.RaiseCopyFeatureVersion(ctx); err != nil {
+	if err := s.features.RaiseCopyFeatureVersion(ctx); err != nil {
 		return nil, err
 	}
 	if request.Generation != 0 {
-		if err := s.member.CheckShardFeatures(catalog.FourthFeatureVersion); err != nil {
+		if err := s.features.CheckShardFeatures(catalog.FourthFeatureVersion); err != nil {
 			return nil, err
 		}
-		if err := s.member.ProposeCommand(ctx, store.EncodeSeal(request.Generation)); err != nil {
+		if err := s.log.ProposeCommand(ctx, store.EncodeSeal(request.Generation)); err != nil {
 			return nil, convertCatalogError(err)
 		}
 	}
-	state, err := s.member.ReadState(ctx)
+	state, err := s.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -173,20 +173,20 @@ func (s *Syncer) SealShard(ctx context.Context, request *peerpb.Seal) (*peerpb.M
 
 // AdoptCatalog implements peerpb.CoordinatorServer.
 func (s *Syncer) AdoptCatalog(ctx context.Context, request *peerpb.Adoption) (*emptypb.Empty, error) {
-	state, err := s.member.ReadState(ctx)
+	state, err := s.log.ReadState(ctx)
 	switch {
 	case err != nil || state.Catalog.HasVersion(request.Version):
 		return &emptypb.Empty{}, err
-	case s.member.Shard != catalog.FirstShard && request.Generation < state.Seal:
-		return nil, newConflict("shard %d is sealed for a later generation of the first shard", s.member.Shard)
-	case s.member.Shard == catalog.FirstShard && state.Recovery == nil:
+	case s.shard != catalog.FirstShard && request.Generation < state.Seal:
+		return nil, newConflict("shard %d is sealed for a later generation of the first shard", s.shard)
+	case s.shard == catalog.FirstShard && state.Recovery == nil:
 		return nil, newConflict("the first shard is active, and lacks version %d of the catalog", request.Version)
 	}
-	if err := s.copyChanges(ctx, s.member.CallForActivation(request.Address, &request.Generation), true); err != nil {
+	if err := s.copyChanges(ctx, s.peers.CallForActivation(request.Address, &request.Generation), true); err != nil {
 		return nil, err
 	}
-	if current := s.member.Store.State().Catalog; !current.HasVersion(request.Version) {
-		return nil, newConflict("shard %d has version %d of the catalog, which lacks version %d", s.member.Shard, current.Version(), request.Version)
+	if current := s.store.State().Catalog; !current.HasVersion(request.Version) {
+		return nil, newConflict("shard %d has version %d of the catalog, which lacks version %d", s.shard, current.Version(), request.Version)
 	}
 	return &emptypb.Empty{}, nil
 }
@@ -211,7 +211,7 @@ func (s *Syncer) CommitActivation(ctx context.Context, request *peerpb.JSON) (*p
 func (s *Syncer) prepareActivation(state *store.State, commit activationCommit) (catalog.Change, error) {
 	current, restored := state.Catalog, slices.Clone(commit.Restored)
 	if state.Recovery == nil {
-		if err := s.member.CheckActive(); err != nil {
+		if err := s.activity.CheckActive(); err != nil {
 			return catalog.Change{}, err
 		}
 	} else if len(restored) == 0 || restored[0].Generation != state.Recovery.Generation || current.Version() != commit.AdoptedVersion {
@@ -219,7 +219,7 @@ func (s *Syncer) prepareActivation(state *store.State, commit activationCommit) 
 	}
 	for index, shard := range restored {
 		// A join that was pending before this contact has reached the catalog.
-		if contact := s.member.FindLastContact(current.Shard(shard.Shard), hasForwardedJoins); shard.Shard != catalog.FirstShard && !contact.IsZero() {
+		if contact := s.reports.FindLastContact(current.Shard(shard.Shard), hasForwardedJoins); shard.Shard != catalog.FirstShard && !contact.IsZero() {
 			restored[index].BlindEpoch = max(shard.BlindEpoch, traffic.EpochAt(contact))
 		}
 	}

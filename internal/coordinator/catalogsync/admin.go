@@ -12,8 +12,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -23,7 +23,13 @@ import (
 // Admin implements api.Admin. Each call goes to a member of the first shard, whose Commit
 // method of the same subject changes the catalog.
 type Admin struct {
-	member       *member.Member
+	shard        int
+	store        *store.Store
+	clock        Clock
+	replica      Replica
+	log          Log
+	peers        Peers
+	features     Features
 	syncer       *Syncer
 	dependencies AdminDependencies
 	// committer has the transport commitEverywhere.
@@ -43,12 +49,16 @@ type AdminDependencies struct {
 
 // NewAdmin returns an Admin that changes the catalog through syncer.
 func NewAdmin(syncer *Syncer, dependencies AdminDependencies) *Admin {
-	return &Admin{member: syncer.member, syncer: syncer, dependencies: dependencies, committer: peer.NewClient(syncer.commitEverywhere)}
+	return &Admin{
+		shard: syncer.shard, store: syncer.store, clock: syncer.clock, replica: syncer.replica,
+		log: syncer.log, peers: syncer.peers, features: syncer.features,
+		syncer: syncer, dependencies: dependencies, committer: peer.NewClient(syncer.commitEverywhere),
+	}
 }
 
 // CatalogVersion implements api.Admin.
 func (a *Admin) CatalogVersion(ctx context.Context) (uint64, error) {
-	reply, err := a.member.CallShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
+	reply, err := a.peers.CallShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
 	return reply.GetVersion(), err
 }
 
@@ -160,9 +170,9 @@ func (a *Admin) UpdateEdges(ctx context.Context, updates []api.EdgeUpdate) ([]ap
 	if err != nil {
 		return nil, err
 	}
-	current := a.member.Store.State().Catalog
+	current := a.store.State().Catalog
 	updated, _ := current.PrepareUpdate(convertUpdates(updates)) // CommitUpdate reports any error.
-	if delay := (current.FindUpdateEpoch(updated) - 1).Start().Sub(a.member.ReadClock()); delay > 0 && delay < maxUpdateDelay {
+	if delay := (current.FindUpdateEpoch(updated) - 1).Start().Sub(a.clock.ReadClock()); delay > 0 && delay < maxUpdateDelay {
 		wait.Sleep(ctx, delay+traffic.ClockTolerance)
 	}
 	return peer.DecodeJSON[[]api.Enrollment](a.committer.CommitUpdate(ctx, request))
@@ -193,7 +203,7 @@ func (a *Admin) CommitUpdate(ctx context.Context, request *peerpb.ChangeRequest)
 
 // SetContract implements api.Admin.
 func (a *Admin) SetContract(ctx context.Context, proposed contract.Contract, options api.ContractOptions) (api.ContractChange, error) {
-	if key, err := proposed.FindFourthVersionKey(), a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); key != "" && err != nil {
+	if key, err := proposed.FindFourthVersionKey(), a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); key != "" && err != nil {
 		return api.ContractChange{}, fmt.Errorf("%s: %w", key, err)
 	}
 	encoded, err := peer.EncodeJSON(proposed, nil)
@@ -207,7 +217,7 @@ func (a *Admin) SetContract(ctx context.Context, proposed contract.Contract, opt
 	if err != nil {
 		return api.ContractChange{}, convertCatalogError(err)
 	}
-	change, err := peer.DecodeJSON[api.ContractChange](a.member.CallLeader(current.FindPlanningShard(query.FindLayer(ctx))).CompareContract(ctx, encoded))
+	change, err := peer.DecodeJSON[api.ContractChange](a.peers.CallLeader(current.FindPlanningShard(query.FindLayer(ctx))).CompareContract(ctx, encoded))
 	if err != nil || options.IsDryRun {
 		return change, err
 	}
@@ -240,7 +250,7 @@ func (a *Admin) CommitContract(ctx context.Context, request *peerpb.ChangeReques
 		if err == nil && request.BaseDigest != "" && request.BaseDigest != api.ComputeDigest(body) {
 			err = fmt.Errorf("%w: another call changed the contract after this one had read it; check the result, and repeat the call if necessary", catalog.ErrConflict)
 		}
-		return catalog.Change{Contract: &proposed, FirstEpoch: traffic.EpochAt(a.member.ReadClock().Add(contractLeadTime)) + 1}, err
+		return catalog.Change{Contract: &proposed, FirstEpoch: traffic.EpochAt(a.clock.ReadClock().Add(contractLeadTime)) + 1}, err
 	})
 	if err != nil {
 		return nil, err

@@ -24,7 +24,7 @@ func (a *Admin) describeToken(token catalog.APIToken) api.Token {
 	}
 	if !token.RevokedAt.IsZero() {
 		described.State = api.TokenRevoked
-	} else if !token.IsUsable(a.member.ReadClock()) {
+	} else if !token.IsUsable(a.clock.ReadClock()) {
 		described.State = api.TokenExpired
 	}
 	return described
@@ -32,8 +32,8 @@ func (a *Admin) describeToken(token catalog.APIToken) api.Token {
 
 // FindToken implements api.Access.
 func (a *Admin) FindToken(ctx context.Context, tokenHash []byte) (_ api.Token, exists bool, barrierErr error) {
-	_, barrierErr = a.member.ReadState(ctx)
-	token, exists := a.member.Store.State().Catalog.FindAPIToken(tokenHash)
+	_, barrierErr = a.log.ReadState(ctx)
+	token, exists := a.store.State().Catalog.FindAPIToken(tokenHash)
 	return a.describeToken(token), exists, barrierErr
 }
 
@@ -45,7 +45,7 @@ func (a *Admin) validateToken(token api.NewToken) error {
 		return fmt.Errorf("a token for one customer has the role %s, not %s", api.RoleRead, token.Role)
 	case len(token.TokenHash) != sha256.Size:
 		return fmt.Errorf("token_hash has %d bytes, expected %d", len(token.TokenHash), sha256.Size)
-	case !token.ExpiresAt.IsZero() && !token.ExpiresAt.After(a.member.ReadClock()):
+	case !token.ExpiresAt.IsZero() && !token.ExpiresAt.After(a.clock.ReadClock()):
 		return fmt.Errorf("expires_at %s is not in the future", token.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	return catalog.CheckTokenName(token.Name)
@@ -72,7 +72,7 @@ func (a *Admin) CreateToken(ctx context.Context, token api.NewToken) (api.Token,
 	if err := a.validateToken(token); err != nil {
 		return api.Token{}, fmt.Errorf("%w%.0w", err, query.ErrBadRequest)
 	}
-	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+	if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return api.Token{}, fmt.Errorf("named tokens: %w", err)
 	}
 	if err := a.checkCustomer(ctx, token.Customer); err != nil {
@@ -100,7 +100,7 @@ func (a *Admin) CommitAPIToken(ctx context.Context, request *peerpb.APIToken) (*
 		token.ExpiresAt = time.Unix(request.GetExpiryUnixSeconds(), 0).UTC()
 	}
 	_, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-		return current.PrepareAPIToken(token, a.member.ReadClock())
+		return current.PrepareAPIToken(token, a.clock.ReadClock())
 	})
 	return &emptypb.Empty{}, err
 }
@@ -121,10 +121,10 @@ func (a *Admin) ListTokens(ctx context.Context) ([]api.Token, error) {
 
 // RevokeToken implements api.Access.
 func (a *Admin) RevokeToken(ctx context.Context, name string) error {
-	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+	if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return fmt.Errorf("named tokens: %w", err)
 	}
-	_, err := a.member.CallShard(catalog.FirstShard).CommitAPITokenRevocation(ctx, &peerpb.APIToken{Name: name})
+	_, err := a.peers.CallShard(catalog.FirstShard).CommitAPITokenRevocation(ctx, &peerpb.APIToken{Name: name})
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (a *Admin) RevokeToken(ctx context.Context, name string) error {
 // CommitAPITokenRevocation implements peerpb.CoordinatorServer.
 func (a *Admin) CommitAPITokenRevocation(ctx context.Context, request *peerpb.APIToken) (*emptypb.Empty, error) {
 	_, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-		change, exists := current.PrepareAPITokenRevocation(request.GetName(), a.member.ReadClock())
+		change, exists := current.PrepareAPITokenRevocation(request.GetName(), a.clock.ReadClock())
 		if !exists {
 			return change, fmt.Errorf("%w: no token has the name %q", query.ErrNotFound, request.GetName())
 		}

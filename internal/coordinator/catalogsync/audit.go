@@ -32,20 +32,20 @@ func (s *Syncer) addAuditEntry(ctx context.Context, current *catalog.Catalog, ch
 }
 
 func (s *Syncer) newAuditEntry(ctx context.Context, description string) *catalog.AuditEntry {
-	return &catalog.AuditEntry{Time: s.member.ReadClock().UTC().Truncate(time.Millisecond), Actor: actor.FindName(ctx), Description: description}
+	return &catalog.AuditEntry{Time: s.clock.ReadClock().UTC().Truncate(time.Millisecond), Actor: actor.FindName(ctx), Description: description}
 }
 
 // AuditBackup records that actorName begins a backup of this member's shard. If the audit log cannot take that, only this member's log has it.
 func (s *Syncer) AuditBackup(ctx context.Context, actorName string) {
 	ctx, cancel := context.WithTimeout(actor.WithName(ctx, actorName), backupAuditTimeout)
 	defer cancel()
-	err := cmp.Or(s.member.CheckActive(), s.member.CheckClusterFeatures(catalog.FourthFeatureVersion))
+	err := cmp.Or(s.activity.CheckActive(), s.features.CheckClusterFeatures(catalog.FourthFeatureVersion))
 	if err == nil {
-		description := fmt.Sprintf("back up shard %d from %s", s.member.Shard, s.member.Name)
-		_, err = s.member.CallShard(catalog.FirstShard).CommitAuditEntry(ctx, &peerpb.AuditEntry{Description: description})
+		description := fmt.Sprintf("back up shard %d from %s", s.shard, s.name)
+		_, err = s.peers.CallShard(catalog.FirstShard).CommitAuditEntry(ctx, &peerpb.AuditEntry{Description: description})
 	}
 	if err != nil {
-		s.member.Logger.Warn("the audit log lacks this backup", "actor", actorName, "error", err)
+		s.logger.Warn("the audit log lacks this backup", "actor", actorName, "error", err)
 	}
 }
 
@@ -59,10 +59,10 @@ func (s *Syncer) CommitAuditEntry(ctx context.Context, request *peerpb.AuditEntr
 
 // ListAuditEntries implements api.Access. It asks the first shard, since a shard that was added later lacks the earlier entries.
 func (a *Admin) ListAuditEntries(ctx context.Context, endVersion uint64, maxCount int) ([]api.AuditEntry, error) {
-	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+	if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return nil, fmt.Errorf("the audit log: %w", err)
 	}
-	reply, err := a.member.CallShard(catalog.FirstShard).ReadAuditLog(ctx, &peerpb.AuditRequest{EndVersion: endVersion, MaxCount: uint32(maxCount)})
+	reply, err := a.peers.CallShard(catalog.FirstShard).ReadAuditLog(ctx, &peerpb.AuditRequest{EndVersion: endVersion, MaxCount: uint32(maxCount)})
 	entries := []api.AuditEntry{}
 	for _, entry := range reply.GetEntries() {
 		entries = append(entries, api.AuditEntry{
@@ -75,11 +75,11 @@ func (a *Admin) ListAuditEntries(ctx context.Context, endVersion uint64, maxCoun
 
 // ReadAuditLog implements peerpb.CoordinatorServer.
 func (s *Syncer) ReadAuditLog(ctx context.Context, request *peerpb.AuditRequest) (*peerpb.AuditEntries, error) {
-	if _, err := s.member.ReadState(ctx); err != nil {
+	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
 	reply := &peerpb.AuditEntries{}
-	err := s.member.Store.ScanAuditLog(request.GetEndVersion(), func(version uint64, entry catalog.AuditEntry) bool {
+	err := s.store.ScanAuditLog(request.GetEndVersion(), func(version uint64, entry catalog.AuditEntry) bool {
 		reply.Entries = append(reply.Entries, &peerpb.AuditEntry{
 			Version: version, UnixMilliseconds: entry.Time.UnixMilli(), Actor: entry.Actor, Description: entry.Description,
 		})

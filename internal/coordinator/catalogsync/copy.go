@@ -35,7 +35,7 @@ func (s *Syncer) copyCatalog(ctx context.Context, source peerpb.CoordinatorClien
 		case err := <-result:
 			return err
 		case <-ctx.Done():
-			return fmt.Errorf("%w: shard %d: %w", query.ErrUnavailable, s.member.Shard, errSlowCopy)
+			return fmt.Errorf("%w: shard %d: %w", query.ErrUnavailable, s.shard, errSlowCopy)
 		}
 	}
 }
@@ -58,7 +58,7 @@ func (s *Syncer) runSlowCopies(ctx context.Context) {
 func (s *Syncer) copyChanges(ctx context.Context, source peerpb.CoordinatorClient, mayBeSlow bool) error {
 	for {
 		// The seal is read first, so the source is of a generation that it admits.
-		state := s.member.Store.State()
+		state := s.store.State()
 		current := state.Catalog
 		changes, err := s.fetchChanges(ctx, source, current.Version())
 		if err != nil || len(changes) == 0 {
@@ -74,7 +74,7 @@ func (s *Syncer) copyChanges(ctx context.Context, source peerpb.CoordinatorClien
 			err = s.proposeCopy(ctx, state.Seal, changes)
 		}
 		// A mismatch is expected only if another member has copied changes meanwhile.
-		if err != nil && (!errors.Is(err, catalog.ErrVersionMismatch) || s.member.Store.State().Catalog.Version() == current.Version()) {
+		if err != nil && (!errors.Is(err, catalog.ErrVersionMismatch) || s.store.State().Catalog.Version() == current.Version()) {
 			return err
 		}
 	}
@@ -82,7 +82,7 @@ func (s *Syncer) copyChanges(ctx context.Context, source peerpb.CoordinatorClien
 
 // fetchChanges returns a page of the changes of source that follow version.
 func (s *Syncer) fetchChanges(ctx context.Context, source peerpb.CoordinatorClient, version uint64) ([]catalog.Change, error) {
-	request := &peerpb.CatalogVersion{Version: version, FeatureVersion: uint32(s.member.Store.State().FeatureVersion)}
+	request := &peerpb.CatalogVersion{Version: version, FeatureVersion: uint32(s.store.State().FeatureVersion)}
 	return peer.DecodeJSON[[]catalog.Change](source.ReadChanges(ctx, request))
 }
 
@@ -91,13 +91,13 @@ func (s *Syncer) proposeCopy(ctx context.Context, seal uint64, changes []catalog
 	if err != nil {
 		return err
 	}
-	return s.member.ProposeCommand(ctx, store.GuardCommand(seal, command))
+	return s.log.ProposeCommand(ctx, store.GuardCommand(seal, command))
 }
 
 // retireForeignLog makes this shard a copy, because the cluster's log lacks its version of the catalog. It returns that reason.
 func (s *Syncer) retireForeignLog(version uint64) error {
-	reason := fmt.Sprintf("shard %d has version %d of the catalog, which a recovery of the first shard has discarded", s.member.Shard, version)
-	s.member.Retire(reason)
+	reason := fmt.Sprintf("shard %d has version %d of the catalog, which a recovery of the first shard has discarded", s.shard, version)
+	s.activity.Retire(reason)
 	return fmt.Errorf("%w: %s", query.ErrUnavailable, reason)
 }
 
@@ -119,7 +119,7 @@ func (s *Syncer) copyCustomerMaps(ctx context.Context, source peerpb.Coordinator
 // copyCustomerMap skips the chunks that an earlier call or another member has stored.
 func (s *Syncer) copyCustomerMap(ctx context.Context, source peerpb.CoordinatorClient, digest uint64) error {
 	for index := uint64(0); ; index++ {
-		if stored, err := s.member.Store.ReadCustomerMapChunk(digest, index); err != nil {
+		if stored, err := s.store.ReadCustomerMapChunk(digest, index); err != nil {
 			return err
 		} else if stored != nil {
 			continue
@@ -128,7 +128,7 @@ func (s *Syncer) copyCustomerMap(ctx context.Context, source peerpb.CoordinatorC
 		if err != nil || len(reply.Encoded) == 0 {
 			return err
 		}
-		if err := s.member.ProposeCommand(ctx, store.EncodeCustomerMapChunk(digest, index, reply.Encoded)); err != nil {
+		if err := s.log.ProposeCommand(ctx, store.EncodeCustomerMapChunk(digest, index, reply.Encoded)); err != nil {
 			return err
 		}
 	}

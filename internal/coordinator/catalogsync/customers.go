@@ -40,8 +40,8 @@ const (
 // SetCustomers implements api.Admin.
 func (a *Admin) SetCustomers(ctx context.Context, csv []byte, options api.CustomerMapOptions) (api.CustomerMapChange, error) {
 	// Another shard forwards the map, and a coordinator of an earlier release would read the ignored columns.
-	if len(options.IgnoredColumns) > 0 && a.member.Shard != catalog.FirstShard {
-		if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+	if len(options.IgnoredColumns) > 0 && a.shard != catalog.FirstShard {
+		if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 			return api.CustomerMapChange{}, fmt.Errorf("ignore_columns outside shard %d: %w", catalog.FirstShard, err)
 		}
 	}
@@ -54,10 +54,10 @@ func (a *Admin) SetCustomers(ctx context.Context, csv []byte, options api.Custom
 	}
 	if !options.Since.IsZero() {
 		// A coordinator of an earlier release would ignore the date.
-		if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+		if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 			return api.CustomerMapChange{}, fmt.Errorf("since: %w", err)
 		}
-		if now := a.member.ReadClock(); options.Since.After(now.Add(traffic.ClockTolerance)) {
+		if now := a.clock.ReadClock(); options.Since.After(now.Add(traffic.ClockTolerance)) {
 			return api.CustomerMapChange{}, fmt.Errorf("%w: since is in the future; the cluster's clock reads %s", query.ErrBadRequest, now.UTC().Format(time.RFC3339))
 		}
 		request.FirstEpoch = new(int64(traffic.EpochAt(options.Since)))
@@ -116,7 +116,7 @@ func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.Customers
 		if request.FirstEpoch != nil {
 			return current.PrepareBackdatedMap(described, traffic.Epoch(*request.FirstEpoch))
 		}
-		readyTime := a.member.ReadClock().Add(estimateDistributionTime(current, len(encoded)))
+		readyTime := a.clock.ReadClock().Add(estimateDistributionTime(current, len(encoded)))
 		return current.PrepareCustomerMap(described, traffic.EpochAt(readyTime)+1), nil
 	})
 }
@@ -175,7 +175,7 @@ func (a *Admin) describeSilentOwners(ctx context.Context, current *catalog.Catal
 // findUsages describes, by customer ID, the watches, alert rules and recent traffic that use names. It may list other customers too.
 func (a *Admin) findUsages(ctx context.Context, current *catalog.Catalog, names []string, customers *customer.Map) (map[uint32]string, error) {
 	usages := map[uint32]string{}
-	now := a.member.ReadClock()
+	now := a.clock.ReadClock()
 	// A count sketch has no history, so the newest epoch is asked as well.
 	var requests []query.Request
 	for direction := range traffic.Direction(traffic.DirectionCount) {

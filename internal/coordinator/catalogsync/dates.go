@@ -59,7 +59,7 @@ func (a *Admin) CorrectDates(ctx context.Context, correction api.DateCorrection)
 		if stated.IsZero() {
 			stated = &correction.AsOf
 		}
-		*stated = a.member.ReadClock().Add(-time.Since(origin) - origin.Sub(*stated))
+		*stated = a.clock.ReadClock().Add(-time.Since(origin) - origin.Sub(*stated))
 	}
 	request, err := a.newChangeRequest(ctx, correction)
 	if err == nil {
@@ -95,7 +95,7 @@ func (a *Admin) CommitDates(ctx context.Context, request *peerpb.ChangeRequest) 
 	if err != nil {
 		return nil, err
 	}
-	change, exclusions, err := prepareCorrection(current, edges, shards, correction, a.member.ReadClock())
+	change, exclusions, err := prepareCorrection(current, edges, shards, correction, a.clock.ReadClock())
 	if err != nil {
 		return nil, convertCatalogError(err)
 	}
@@ -158,7 +158,7 @@ func (a *Admin) readOwners(ctx context.Context, current *catalog.Catalog, edges 
 	for number, ids := range shardIDs {
 		request, err := peer.EncodeJSON(ids, nil)
 		if err == nil {
-			shards[number], err = peer.DecodeJSON[summaryEpochs](a.member.CallShard(number).ReadSummaryEpochs(ctx, request))
+			shards[number], err = peer.DecodeJSON[summaryEpochs](a.peers.CallShard(number).ReadSummaryEpochs(ctx, request))
 		}
 		if err != nil {
 			return nil, err
@@ -281,7 +281,7 @@ func (s *Syncer) ReadSummaryEpochs(ctx context.Context, request *peerpb.JSON) (*
 	if err != nil {
 		return nil, err
 	}
-	state, err := s.member.ReadState(ctx)
+	state, err := s.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -300,7 +300,7 @@ func (s *Syncer) findSummarySpans(state *store.State, ids []traffic.EdgeID, firs
 	if firstEpoch >= state.Cutoff {
 		return reply, nil
 	}
-	err := s.member.Store.ScanStoredEdges(func(epoch traffic.Epoch, stored *roaring.Bitmap) {
+	err := s.store.ScanStoredEdges(func(epoch traffic.Epoch, stored *roaring.Bitmap) {
 		for _, id := range ids {
 			if stored.Contains(uint32(id)) {
 				span := cmp.Or(reply.Spans[id], epochSpan{epoch, epoch})
@@ -308,6 +308,6 @@ func (s *Syncer) findSummarySpans(state *store.State, ids []traffic.EdgeID, firs
 			}
 		}
 	})
-	reply.Cutoff = s.member.Store.State().LateCutoff // It may have risen during the scan.
+	reply.Cutoff = s.store.State().LateCutoff // It may have risen during the scan.
 	return reply, err
 }

@@ -20,18 +20,18 @@ const departuresBlobName = "departures"
 
 // readPendingDepartures returns the stored departures that this shard's catalog lacks.
 func (s *Syncer) readPendingDepartures() (pending []catalog.Departure, blobVersion uint64, err error) {
-	blob, err := s.member.Store.ReadBlob(departuresBlobName)
+	blob, err := s.store.ReadBlob(departuresBlobName)
 	if err == nil && len(blob.Data) > 0 {
 		err = json.Unmarshal(blob.Data, &pending)
 	}
 	// The database can be ahead of the state, which may so lack an edge whose departure is stored.
-	return slices.DeleteFunc(pending, s.member.Store.State().Catalog.HasDeparture), blob.Version, err
+	return slices.DeleteFunc(pending, s.store.State().Catalog.HasDeparture), blob.Version, err
 }
 
 // StoreDeparture implements ingest.Roster. The first shard has no other to wait for, so it also commits the
 // departure: no answer that follows its reply names the edge as missing.
 func (s *Syncer) StoreDeparture(ctx context.Context, departure catalog.Departure) error {
-	if err := s.addPendingDeparture(ctx, departure); err != nil || s.member.Shard != catalog.FirstShard {
+	if err := s.addPendingDeparture(ctx, departure); err != nil || s.shard != catalog.FirstShard {
 		return err
 	}
 	return s.forwardDepartures(ctx)
@@ -54,7 +54,7 @@ func (s *Syncer) addPendingDeparture(ctx context.Context, departure catalog.Depa
 		if err != nil {
 			return err
 		}
-		if err := s.member.ProposeCommand(ctx, command); !errors.Is(err, store.ErrBlobVersion) {
+		if err := s.log.ProposeCommand(ctx, command); !errors.Is(err, store.ErrBlobVersion) {
 			return err
 		}
 	}
@@ -63,8 +63,8 @@ func (s *Syncer) addPendingDeparture(ctx context.Context, departure catalog.Depa
 // ForwardRosterChanges makes the leader send the pending departures, joins and delayed ends to the first shard, until ctx ends.
 // A departure goes first, because it may free the name of a join.
 func (s *Syncer) ForwardRosterChanges(ctx context.Context) {
-	s.member.RepeatOnChange(ctx, "forward departures and joins", copyInterval, copyTimeout, func(ctx context.Context) error {
-		if !s.member.IsLeader() {
+	s.tasks.RepeatOnChange(ctx, "forward departures and joins", copyInterval, copyTimeout, func(ctx context.Context) error {
+		if !s.replica.IsLeader() {
 			return nil
 		}
 		if err := s.forwardDepartures(ctx); err != nil {
@@ -81,7 +81,7 @@ func (s *Syncer) forwardDepartures(ctx context.Context) error {
 	}
 	request, err := peer.EncodeJSON(pending, nil)
 	if err == nil {
-		_, err = s.member.CallShard(catalog.FirstShard).CommitDepartures(ctx, request)
+		_, err = s.peers.CallShard(catalog.FirstShard).CommitDepartures(ctx, request)
 	}
 	return err
 }
@@ -99,13 +99,13 @@ func (s *Syncer) CommitDepartures(ctx context.Context, request *peerpb.JSON) (*e
 }
 
 func (s *Syncer) forwardDelayedEnds(ctx context.Context) error {
-	delayed := s.member.Store.State().Catalog.ListDelayedEnds()
+	delayed := s.store.State().Catalog.ListDelayedEnds()
 	if len(delayed.Ends) == 0 {
 		return nil
 	}
 	request, err := peer.EncodeJSON(delayed, nil)
 	if err == nil {
-		_, err = s.member.CallShard(catalog.FirstShard).CommitDelayedEnds(ctx, request)
+		_, err = s.peers.CallShard(catalog.FirstShard).CommitDelayedEnds(ctx, request)
 	}
 	return err
 }

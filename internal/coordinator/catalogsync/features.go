@@ -15,12 +15,12 @@ const comparisonPageSize = 4096
 
 // raiseFeatureVersions raises the version of this shard and, on the first shard, that of the catalog.
 func (s *Syncer) raiseFeatureVersions(ctx context.Context) error {
-	if err := s.member.RaiseFeatureVersion(ctx); err != nil {
+	if err := s.features.RaiseFeatureVersion(ctx); err != nil {
 		return err
 	}
-	current := s.member.Store.State().Catalog
-	version := s.member.FindCommonFeatureVersion(current)
-	if s.member.Shard != catalog.FirstShard || version <= current.FeatureVersion() {
+	current := s.store.State().Catalog
+	version := s.features.FindCommonFeatureVersion(current)
+	if s.shard != catalog.FirstShard || version <= current.FeatureVersion() {
 		return nil
 	}
 	if current.FeatureVersion() < catalog.ThirdFeatureVersion {
@@ -29,7 +29,7 @@ func (s *Syncer) raiseFeatureVersions(ctx context.Context) error {
 		return err
 	}
 	_, err := s.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
-		if min(version, s.member.FindCommonFeatureVersion(current)) <= current.FeatureVersion() {
+		if min(version, s.features.FindCommonFeatureVersion(current)) <= current.FeatureVersion() {
 			return catalog.Change{}, nil
 		}
 		change := catalog.Change{FeatureVersion: version}
@@ -53,7 +53,7 @@ func listFurtherShards(current *catalog.Catalog) []int {
 // checkNoDelayedEnds fails unless every shard has copied current, and has passed on each date that it has altered.
 func (s *Syncer) checkNoDelayedEnds(ctx context.Context, current *catalog.Catalog) error {
 	for _, number := range listFurtherShards(current) {
-		reply, err := s.member.ReadShard(number).ReadEnrollments(ctx, &peerpb.EdgesRequest{Sender: s.describeSender(current)})
+		reply, err := s.peers.ReadShard(number).ReadEnrollments(ctx, &peerpb.EdgesRequest{Sender: s.describeSender(current)})
 		if err != nil {
 			return err
 		} else if reply.HasDelayedEnds {
@@ -84,8 +84,8 @@ func (s *Syncer) unifyDates(ctx context.Context, current *catalog.Catalog) error
 }
 
 func (s *Syncer) compareDates(ctx context.Context, number int, ids []uint32) error {
-	request := &peerpb.EdgesRequest{Sender: s.describeSender(s.member.Store.State().Catalog), EdgeIds: ids}
-	reply, err := s.member.ReadShard(number).ReadEnrollments(ctx, request)
+	request := &peerpb.EdgesRequest{Sender: s.describeSender(s.store.State().Catalog), EdgeIds: ids}
+	reply, err := s.peers.ReadShard(number).ReadEnrollments(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (s *Syncer) compareDates(ctx context.Context, number int, ids []uint32) err
 		span := decodeSpan(message)
 		reported.Ends = append(reported.Ends, catalog.DelayedEnd{Edge: traffic.EdgeID(ids[index]), FirstEpoch: span.FirstEpoch, EndEpoch: span.EndEpoch})
 	}
-	oneSided := s.member.Store.State().Catalog.SelectOneSidedEnds(reported)
+	oneSided := s.store.State().Catalog.SelectOneSidedEnds(reported)
 	_, err = s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		return current.PrepareCommonDates(reported, s.readCurrentEpoch())
 	})

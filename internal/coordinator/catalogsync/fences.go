@@ -108,13 +108,13 @@ func (s *Syncer) finishRemovals(ctx context.Context, fenced *catalog.Catalog, fe
 // resolveFences makes the first shard's leader finish the pending removals, and lift each other fence after
 // fenceLifetime, until ctx ends. All leaves of one copyInterval so share their second change.
 func (s *Syncer) resolveFences(ctx context.Context) {
-	if s.member.Shard != catalog.FirstShard {
+	if s.shard != catalog.FirstShard {
 		return
 	}
 	firstSeenTimes := map[uint64]time.Time{}
-	s.member.RepeatOnChange(ctx, "finish removals", copyInterval, copyTimeout, func(ctx context.Context) error {
-		current, previousTimes := s.member.Store.State().Catalog, maps.Clone(firstSeenTimes)
-		if clear(firstSeenTimes); !s.member.IsLeader() {
+	s.tasks.RepeatOnChange(ctx, "finish removals", copyInterval, copyTimeout, func(ctx context.Context) error {
+		current, previousTimes := s.store.State().Catalog, maps.Clone(firstSeenTimes)
+		if clear(firstSeenTimes); !s.replica.IsLeader() {
 			return nil
 		}
 		fences := current.ListEdgeFences()
@@ -153,7 +153,7 @@ func (s *Syncer) confirmFences(ctx context.Context, current *catalog.Catalog, fe
 		for _, fence := range shardFences[number] {
 			request.EdgeIds, request.FirstEpoch = append(request.EdgeIds, uint32(fence.Edge)), min(request.FirstEpoch, int64(fence.FirstEpoch))
 		}
-		calls.Go(func() { replies[index], errs[index] = s.member.ReadShard(number).ConfirmFences(ctx, request) })
+		calls.Go(func() { replies[index], errs[index] = s.peers.ReadShard(number).ConfirmFences(ctx, request) })
 	}
 	calls.Wait()
 	for index, number := range numbers {
@@ -205,7 +205,7 @@ func (s *Syncer) readStateForEdges(ctx context.Context, request *peerpb.EdgesReq
 	for _, id := range request.EdgeIds {
 		ids = append(ids, traffic.EdgeID(id))
 	}
-	if _, err = s.member.ReadState(ctx); err == nil {
+	if _, err = s.log.ReadState(ctx); err == nil {
 		state, err = s.ReachCatalogVersion(ctx, request.Sender)
 	}
 	return state, ids, err

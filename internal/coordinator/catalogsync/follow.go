@@ -21,12 +21,12 @@ const followTimeout = 10 * time.Second
 // FollowFirstShard makes the leader of another shard copy each change of the catalog as soon as any
 // member of the first shard has applied it, until ctx ends.
 func (s *Syncer) FollowFirstShard(ctx context.Context) {
-	if s.member.Shard == catalog.FirstShard {
+	if s.shard == catalog.FirstShard {
 		return
 	}
-	first := s.member.CallShard(catalog.FirstShard)
-	s.member.RepeatAsLeader(ctx, "copy the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
-		if !s.member.IsLeader() || s.member.Node.IsCopy() {
+	first := s.peers.CallShard(catalog.FirstShard)
+	s.tasks.RepeatAsLeader(ctx, "copy the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
+		if !s.replica.IsLeader() || s.replica.IsCopy() {
 			s.recordCopy(nil)
 			return nil
 		}
@@ -40,7 +40,7 @@ func (s *Syncer) FollowFirstShard(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, followTimeout)
 		defer cancel()
 		// The next copy reports any failure.
-		_, _ = first.WaitForCatalog(ctx, &peerpb.CatalogVersion{Version: s.member.Store.State().Catalog.Version()})
+		_, _ = first.WaitForCatalog(ctx, &peerpb.CatalogVersion{Version: s.store.State().Catalog.Version()})
 		return nil
 	})
 }
@@ -59,7 +59,7 @@ func (s *Syncer) recordCopy(err error) {
 		s.copyFailure.Store(nil)
 		return
 	}
-	failure := &copyFailure{s.member.ReadLocalClock(), err}
+	failure := &copyFailure{s.clock.ReadLocalClock(), err}
 	if previous := s.copyFailure.Load(); previous != nil {
 		failure.start = previous.start
 	}
@@ -68,7 +68,7 @@ func (s *Syncer) recordCopy(err error) {
 
 // DescribeCopyFailure returns why this leader has been unable to copy the first shard's catalog for minFailureDuration, or "".
 func (s *Syncer) DescribeCopyFailure() string {
-	if failure := s.copyFailure.Load(); failure != nil && s.member.ReadLocalClock().Sub(failure.start) >= minFailureDuration {
+	if failure := s.copyFailure.Load(); failure != nil && s.clock.ReadLocalClock().Sub(failure.start) >= minFailureDuration {
 		return failure.err.Error()
 	}
 	return ""
@@ -76,7 +76,7 @@ func (s *Syncer) DescribeCopyFailure() string {
 
 // WaitForCatalog implements peerpb.CoordinatorServer.
 func (s *Syncer) WaitForCatalog(ctx context.Context, request *peerpb.CatalogVersion) (*emptypb.Empty, error) {
-	for state := s.member.Store.State(); state.Catalog.Version() <= request.Version; state = s.member.Store.State() {
+	for state := s.store.State(); state.Catalog.Version() <= request.Version; state = s.store.State() {
 		select {
 		case <-state.Superseded:
 		case <-ctx.Done():
@@ -89,8 +89,8 @@ func (s *Syncer) WaitForCatalog(ctx context.Context, request *peerpb.CatalogVers
 // commitEverywhere is the peer.Transport of an operator's change. It returns once the other shards have copied
 // the change, or after refreshTimeout. Their answers about past epochs do not ask the first shard.
 func (s *Syncer) commitEverywhere(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
-	err := s.member.ChooseTransport(catalog.FirstShard)(ctx, method, request, reply, options...)
-	if err != nil || len(s.member.Store.State().Catalog.ShardNumbers()) < 2 {
+	err := s.peers.ChooseTransport(catalog.FirstShard)(ctx, method, request, reply, options...)
+	if err != nil || len(s.store.State().Catalog.ShardNumbers()) < 2 {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
@@ -101,11 +101,11 @@ func (s *Syncer) commitEverywhere(ctx context.Context, method string, request, r
 
 // waitForAllCopies is waitForCopies for every shard and the first shard's current version.
 func (s *Syncer) waitForAllCopies(ctx context.Context) error {
-	newest, err := s.member.CallShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
+	newest, err := s.peers.CallShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
 	if err != nil {
 		return err
 	}
-	return s.waitForCopies(ctx, newest.Version, s.member.Store.State().Catalog.ShardNumbers())
+	return s.waitForCopies(ctx, newest.Version, s.store.State().Catalog.ShardNumbers())
 }
 
 // waitForCopies returns once the shards with the given numbers have the first shard's catalog of version.
@@ -117,7 +117,7 @@ func (s *Syncer) waitForCopies(ctx context.Context, version uint64, numbers []in
 			continue
 		}
 		calls.Go(func() error {
-			if _, err := s.member.ReadShard(number).ConfirmCatalog(ctx, sender); err != nil {
+			if _, err := s.peers.ReadShard(number).ConfirmCatalog(ctx, sender); err != nil {
 				return fmt.Errorf("shard %d has not confirmed version %d of the catalog: %w", number, version, err)
 			}
 			return nil

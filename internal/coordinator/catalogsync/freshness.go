@@ -26,7 +26,7 @@ const commitMargin = 5 * time.Second
 // that are dated up to epoch. That is so unless the first shard has been unreachable since epoch began,
 // or since a time at which an enrollment could still be dated back to epoch. It calls the first shard only if no earlier call has established the result.
 func (s *Syncer) RefreshCatalog(ctx context.Context, state *store.State, epoch traffic.Epoch) (_ *store.State, isCurrent bool) {
-	if isCopy := s.member.Node.IsCopy(); isCopy || s.member.Shard == catalog.FirstShard {
+	if isCopy := s.replica.IsCopy(); isCopy || s.shard == catalog.FirstShard {
 		return state, !isCopy
 	}
 	datedEpoch, refreshedEpoch := s.readDatedEpoch(), traffic.Epoch(s.refreshedEpoch.Load())
@@ -47,7 +47,7 @@ func (s *Syncer) RefreshCatalog(ctx context.Context, state *store.State, epoch t
 			refreshedEpoch = traffic.Epoch(s.refreshedEpoch.Load())
 		}
 	}
-	if newest := s.member.Store.State(); newest.Catalog.Version() > state.Catalog.Version() {
+	if newest := s.store.State(); newest.Catalog.Version() > state.Catalog.Version() {
 		state = newest
 	}
 	return state, isCurrent
@@ -76,7 +76,7 @@ func (s *Syncer) announceArrivals(ctx context.Context, current *catalog.Catalog,
 
 // reachNewestCatalog returns once this replica has the first shard's version.
 func (s *Syncer) reachNewestCatalog(ctx context.Context) error {
-	reply, err := s.member.ReadShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
+	reply, err := s.peers.ReadShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
 	if err == nil {
 		_, err = s.ReachCatalogVersion(ctx, &peerpb.Sender{Shard: catalog.FirstShard, CatalogVersion: reply.Version})
 	}
@@ -86,11 +86,11 @@ func (s *Syncer) reachNewestCatalog(ctx context.Context) error {
 // AwaitCatalog implements api.Admin.
 func (a *Admin) AwaitCatalog(ctx context.Context) error {
 	// The first shard's reads have their own barrier, and a drill is meant to show its backup.
-	if a.member.Shard == catalog.FirstShard || a.member.Node.IsCopy() {
+	if a.shard == catalog.FirstShard || a.replica.IsCopy() {
 		return nil
 	}
 	if err := a.syncer.reachNewestCatalog(ctx); err != nil {
-		return fmt.Errorf("%w: the copy on shard %d may be outdated: %s", query.ErrUnavailable, a.member.Shard, err.Error())
+		return fmt.Errorf("%w: the copy on shard %d may be outdated: %s", query.ErrUnavailable, a.shard, err.Error())
 	}
 	return nil
 }
@@ -100,14 +100,14 @@ func (a *Admin) AwaitCatalog(ctx context.Context) error {
 func (s *Syncer) waitForStaleRefreshes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, traffic.EpochDuration)
 	defer cancel()
-	for len(s.member.Store.State().Catalog.ShardNumbers()) > 1 && ctx.Err() == nil && s.waitForAllCopies(ctx) != nil {
+	for len(s.store.State().Catalog.ShardNumbers()) > 1 && ctx.Err() == nil && s.waitForAllCopies(ctx) != nil {
 		wait.Sleep(ctx, copyInterval)
 	}
 }
 
 // readDatedEpoch returns the last epoch whose changes the first shard has committed by now.
 func (s *Syncer) readDatedEpoch() traffic.Epoch {
-	return traffic.EpochAt(s.member.ReadClock().Add(-commitMargin))
+	return traffic.EpochAt(s.clock.ReadClock().Add(-commitMargin))
 }
 
 // backdating has results of catalog.MayBackdateEnrollment, by epoch, for one catalog and refreshed epoch.

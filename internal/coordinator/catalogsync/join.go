@@ -19,14 +19,14 @@ import (
 
 // StoreJoin implements ingest.Roster.
 func (s *Syncer) StoreJoin(ctx context.Context, request catalog.Join) error {
-	if !s.member.Store.State().LacksJoin(request) {
+	if !s.store.State().LacksJoin(request) {
 		return nil
 	}
 	command, err := store.EncodePendingJoin(request)
 	if err != nil {
 		return err
 	}
-	return s.member.ProposeCommand(ctx, command)
+	return s.log.ProposeCommand(ctx, command)
 }
 
 // JoinEdge implements ingest.Roster.
@@ -35,7 +35,7 @@ func (s *Syncer) JoinEdge(ctx context.Context, request catalog.Join) (traffic.Ed
 		return traffic.Edge{}, nil, err
 	}
 	enrollment, err := s.sendJoin(ctx, request)
-	if !errors.Is(err, query.ErrUnavailable) && s.member.Shard != catalog.FirstShard {
+	if !errors.Is(err, query.ErrUnavailable) && s.shard != catalog.FirstShard {
 		_, _ = s.ReadCatalog(ctx) // The edge connects next. After a failure, MaintainCatalog copies the change.
 	}
 	return enrollment.Edge, enrollment.Coordinators, err
@@ -46,12 +46,12 @@ func (s *Syncer) sendJoin(ctx context.Context, request catalog.Join) (api.Enroll
 	if err != nil {
 		return api.Enrollment{}, err
 	}
-	return peer.DecodeJSON[api.Enrollment](s.member.CallShard(catalog.FirstShard).CommitJoin(ctx, encoded))
+	return peer.DecodeJSON[api.Enrollment](s.peers.CallShard(catalog.FirstShard).CommitJoin(ctx, encoded))
 }
 
 // forwardJoins sends the pending joins to the first shard, since their hosts may have stopped.
 func (s *Syncer) forwardJoins(ctx context.Context) error {
-	for _, pending := range s.member.Store.State().ListPendingJoins() {
+	for _, pending := range s.store.State().ListPendingJoins() {
 		if err := s.forwardFailedStarts(ctx, pending.Join); err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (s *Syncer) forwardJoins(ctx context.Context) error {
 
 // forwardFailedStarts sends the pending failed starts of the host of request. They must precede request, which ends their record.
 func (s *Syncer) forwardFailedStarts(ctx context.Context, request catalog.Join) error {
-	pending := s.member.Store.State().PendingJoins
+	pending := s.store.State().PendingJoins
 	index, exists := slices.BinarySearchFunc(pending, request.HostID, func(join catalog.Join, hostID []byte) int { return bytes.Compare(join.TokenHash, hostID) })
 	if exists && !request.LacksCredential() {
 		return s.forwardJoin(ctx, pending[index])
@@ -74,7 +74,7 @@ func (s *Syncer) forwardFailedStarts(ctx context.Context, request catalog.Join) 
 
 // forwardJoin sends pending unless the catalog has it. A refusal is no error, since the first shard records it.
 func (s *Syncer) forwardJoin(ctx context.Context, pending catalog.Join) error {
-	if !s.member.Store.State().Catalog.LacksJoin(pending) {
+	if !s.store.State().Catalog.LacksJoin(pending) {
 		return nil
 	}
 	if _, err := s.sendJoin(ctx, pending); err != nil && errortype.ConvertError(err).Status >= http.StatusInternalServerError {
@@ -91,7 +91,7 @@ func (a *Admin) CommitJoin(ctx context.Context, encoded *peerpb.JSON) (*peerpb.J
 	}
 	var refusal error
 	current, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (change catalog.Change, _ error) {
-		if change, refusal = current.PrepareJoin(request, a.member.ReadClock()); refusal == nil && len(change.AddedEdges) > 0 {
+		if change, refusal = current.PrepareJoin(request, a.clock.ReadClock()); refusal == nil && len(change.AddedEdges) > 0 {
 			return change, a.syncer.CheckAcceptsSummaries() // A recovery may have lost the token's revocation. The join stays pending.
 		} else if refusal == nil {
 			return change, nil

@@ -34,7 +34,7 @@ func decodeLabelSets(message *peerpb.LabelSets) []catalog.LabelSet {
 // SetLabels implements api.Admin.
 func (a *Admin) SetLabels(ctx context.Context, sets []api.LabelSet) ([]api.LabelSet, error) {
 	// A coordinator of an earlier release lacks the call.
-	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+	if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return nil, err
 	}
 	version, err := a.readBaseVersion(ctx)
@@ -73,13 +73,13 @@ func (a *Admin) ListLabels(ctx context.Context) ([]api.LabelSet, error) {
 // DeclareLabels implements ingest.Roster. It calls the first shard only if this shard's catalog has other labels.
 func (s *Syncer) DeclareLabels(ctx context.Context, edgeName string, labels traffic.Labels) error {
 	target := catalog.LabelTarget{Edge: edgeName, IsDeclared: true}
-	if maps.Equal(s.member.Store.State().Catalog.FindLabels(target), labels) {
+	if maps.Equal(s.store.State().Catalog.FindLabels(target), labels) {
 		return nil
 	}
-	if err := s.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
+	if err := s.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return err
 	}
-	first := s.member.CallShard(catalog.FirstShard)
+	first := s.peers.CallShard(catalog.FirstShard)
 	base, err := first.ReadCatalogVersion(ctx, &emptypb.Empty{})
 	if err == nil {
 		_, err = first.CommitLabels(ctx, encodeLabelSets([]catalog.LabelSet{{LabelTarget: target, Labels: labels}}, base.Version))
@@ -89,11 +89,11 @@ func (s *Syncer) DeclareLabels(ctx context.Context, edgeName string, labels traf
 
 // ConfirmLabels reports whether this replica now has every label that was set before the call.
 func (s *Syncer) ConfirmLabels(ctx context.Context) (isNewest bool, _ error) {
-	if _, err := s.member.ReadState(ctx); err != nil {
+	if _, err := s.log.ReadState(ctx); err != nil {
 		return false, err
 	}
 	// The answers of a copy are marked in any case.
-	if s.member.Shard == catalog.FirstShard || s.member.Node.IsCopy() {
+	if s.shard == catalog.FirstShard || s.replica.IsCopy() {
 		return true, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)

@@ -19,31 +19,31 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.runSlowCopies(ctx) })
 	tasks.Go(func() { s.resolveFences(ctx) })
-	s.member.RepeatOnChange(ctx, "maintain the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
+	s.tasks.RepeatOnChange(ctx, "maintain the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
 		_, err := s.customers.LoadNewest()
-		if s.member.Node.IsCopy() {
-			return errors.Join(err, s.member.PersistRetirement(ctx))
+		if s.replica.IsCopy() {
+			return errors.Join(err, s.activity.PersistRetirement(ctx))
 		}
 		// Queries then need no call.
-		if _, isCurrent := s.RefreshCatalog(ctx, s.member.Store.State(), s.readDatedEpoch()); !isCurrent {
+		if _, isCurrent := s.RefreshCatalog(ctx, s.store.State(), s.readDatedEpoch()); !isCurrent {
 			err = errors.Join(err, errCatalogUnconfirmed)
 		}
-		if !s.member.IsLeader() {
+		if !s.replica.IsLeader() {
 			return err
 		}
-		if source := s.chooseCatalogSource(); source != s.member.Shard && s.member.Shard != catalog.FirstShard {
-			err = errors.Join(err, s.copyCatalog(ctx, s.member.CallShard(source)))
+		if source := s.chooseCatalogSource(); source != s.shard && s.shard != catalog.FirstShard {
+			err = errors.Join(err, s.copyCatalog(ctx, s.peers.CallShard(source)))
 		}
 		err = errors.Join(err, s.raiseFeatureVersions(ctx))
-		if s.member.Shard == catalog.FirstShard {
+		if s.shard == catalog.FirstShard {
 			err = errors.Join(err, s.correctDates(ctx), s.resumeMoves(ctx))
 		}
-		own := s.member.DescribeOwnShard()
-		if current := s.member.Store.State().Catalog; !current.IsRegistered(own) {
+		own := s.membership.DescribeOwnShard()
+		if current := s.store.State().Catalog; !current.IsRegistered(own) {
 			// A first shard of an earlier release would register the shard without its layer.
 			request, registerErr := peer.EncodeJSON(own, current.CheckLayer(own))
 			if registerErr == nil {
-				_, registerErr = s.member.CallShard(catalog.FirstShard).RegisterShard(ctx, request)
+				_, registerErr = s.peers.CallShard(catalog.FirstShard).RegisterShard(ctx, request)
 			}
 			err = errors.Join(err, registerErr)
 		}
@@ -54,12 +54,12 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 // chooseCatalogSource returns the shard that has reported the newest catalog, or else this
 // one. The first shard's last change so reaches every shard if it reached any.
 func (s *Syncer) chooseCatalogSource() int {
-	current := s.member.Store.State().Catalog
-	source := s.member.Shard
+	current := s.store.State().Catalog
+	source := s.shard
 	newestVersion := current.Version()
 	for _, number := range current.ShardNumbers() {
 		for _, member := range current.Shard(number).Members {
-			if report, isRecent := s.member.FindRecentReport(member.Name); isRecent && report.GetCatalogVersion() > newestVersion {
+			if report, isRecent := s.reports.FindRecentReport(member.Name); isRecent && report.GetCatalogVersion() > newestVersion {
 				source = number
 				newestVersion = report.CatalogVersion
 			}

@@ -88,13 +88,13 @@ func (a *Admin) CommitMove(ctx context.Context, request *peerpb.ChangeRequest) (
 
 // resumeMoves decides the moves that have only a fence.
 func (s *Syncer) resumeMoves(ctx context.Context) error {
-	current := s.member.Store.State().Catalog
+	current := s.store.State().Catalog
 	if len(current.ListFences()) == 0 {
 		return nil
 	}
 	_, causes, err := s.decideMoves(ctx, current)
 	for region, cause := range causes {
-		s.member.Logger.Warn("a shard has not confirmed a move", "region", region, "error", cause)
+		s.logger.Warn("a shard has not confirmed a move", "region", region, "error", cause)
 	}
 	return err
 }
@@ -110,7 +110,7 @@ func (s *Syncer) decideMoves(ctx context.Context, fenced *catalog.Catalog) (_ *c
 	for _, fence := range fences {
 		for _, number := range []int{fence.From, fence.To} {
 			confirmations[number] = sync.OnceValues(func() (*peerpb.Epoch, error) {
-				return s.member.ReadShard(number).ConfirmCatalog(ctx, s.describeSender(fenced))
+				return s.peers.ReadShard(number).ConfirmCatalog(ctx, s.describeSender(fenced))
 			})
 		}
 	}
@@ -136,12 +136,12 @@ func (s *Syncer) decideMoves(ctx context.Context, fenced *catalog.Catalog) (_ *c
 }
 
 func (s *Syncer) describeSender(current *catalog.Catalog) *peerpb.Sender {
-	return &peerpb.Sender{Shard: int32(s.member.Shard), CatalogVersion: current.Version()}
+	return &peerpb.Sender{Shard: int32(s.shard), CatalogVersion: current.Version()}
 }
 
 // ConfirmCatalog implements peerpb.CoordinatorServer.
 func (s *Syncer) ConfirmCatalog(ctx context.Context, sender *peerpb.Sender) (*peerpb.Epoch, error) {
-	if _, err := s.member.ReadState(ctx); err != nil {
+	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
 	state, err := s.ReachCatalogVersion(ctx, sender)
@@ -153,27 +153,27 @@ func (s *Syncer) ConfirmCatalog(ctx context.Context, sender *peerpb.Sender) (*pe
 
 // ForwardSummary implements ingest.Shards.
 func (s *Syncer) ForwardSummary(ctx context.Context, owner int, request *peerpb.ForwardedSummary) (*peerpb.SummaryOutcome, error) {
-	request.Sender = s.describeSender(s.member.Store.State().Catalog)
-	return s.member.ReadShardWithin(owner, forwardTimeout).SubmitSummary(ctx, request)
+	request.Sender = s.describeSender(s.store.State().Catalog)
+	return s.peers.ReadShardWithin(owner, forwardTimeout).SubmitSummary(ctx, request)
 }
 
 // ReadShardBlob implements ingest.Shards.
 func (s *Syncer) ReadShardBlob(ctx context.Context, number int, name string) ([]byte, error) {
-	blob, err := s.member.ReadShard(number).ReadBlob(ctx, &peerpb.BlobName{Name: name})
+	blob, err := s.peers.ReadShard(number).ReadBlob(ctx, &peerpb.BlobName{Name: name})
 	return blob.GetData(), err
 }
 
 // CheckReported implements ingest.Shards.
 func (s *Syncer) CheckReported(ctx context.Context, id traffic.EdgeID, epoch traffic.Epoch) error {
-	state := s.member.Store.State()
+	state := s.store.State()
 	isStored, cutoff := state.Epoch(epoch).Stored.Contains(uint32(id)), state.Cutoff
 	owner, _ := state.Catalog.FindOwner(id, epoch)
-	if owner != s.member.Shard {
+	if owner != s.shard {
 		request, err := peer.EncodeJSON([]traffic.EdgeID{id}, nil)
 		if err != nil {
 			return err
 		}
-		stored, err := peer.DecodeJSON[summaryEpochs](s.member.ReadShard(owner).ReadSummaryEpochs(ctx, request))
+		stored, err := peer.DecodeJSON[summaryEpochs](s.peers.ReadShard(owner).ReadSummaryEpochs(ctx, request))
 		if err != nil {
 			return err
 		}

@@ -19,11 +19,11 @@ import (
 
 // CheckAcceptsSummaries implements ingest.Shards.
 func (s *Syncer) CheckAcceptsSummaries() error {
-	switch state := s.member.Store.State(); {
-	case state.IsInactive() || s.member.IsRetired():
-		return fmt.Errorf("%w: shard %d is a read-only copy", errortype.ErrNotReady, s.member.Shard)
-	case state.Catalog.HoldsSummaries(s.member.Shard):
-		return fmt.Errorf("%w: shard %d was restored, and may lack changes until `sketchmon fleet confirm`", errortype.ErrNotReady, s.member.Shard)
+	switch state := s.store.State(); {
+	case state.IsInactive() || s.activity.IsRetired():
+		return fmt.Errorf("%w: shard %d is a read-only copy", errortype.ErrNotReady, s.shard)
+	case state.Catalog.HoldsSummaries(s.shard):
+		return fmt.Errorf("%w: shard %d was restored, and may lack changes until `sketchmon fleet confirm`", errortype.ErrNotReady, s.shard)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ const (
 
 // readStoredRefresh returns the stored epoch, or 0, and the version of its blob.
 func (s *Syncer) readStoredRefresh() (epoch int64, blobVersion uint64, _ error) {
-	blob, err := s.member.Store.ReadBlob(refreshedBlobName)
+	blob, err := s.store.ReadBlob(refreshedBlobName)
 	if len(blob.Data) == 8 {
 		epoch = int64(binary.BigEndian.Uint64(blob.Data))
 	}
@@ -36,7 +36,7 @@ func (s *Syncer) storeRefresh(ctx context.Context) error {
 	}
 	command, err := store.EncodeBlob(store.Blob{Name: refreshedBlobName, Version: version + 1, Data: binary.BigEndian.AppendUint64(nil, uint64(epoch))})
 	if err == nil {
-		err = s.member.ProposeCommand(ctx, command)
+		err = s.log.ProposeCommand(ctx, command)
 	}
 	if errors.Is(err, store.ErrBlobVersion) {
 		return nil // An earlier leader has just stored one.

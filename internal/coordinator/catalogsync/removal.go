@@ -27,7 +27,7 @@ func (s *Syncer) readRemovalEpoch(ctx context.Context) (traffic.Epoch, error) {
 	}
 	latest := slices.MaxFunc(readings, time.Time.Compare)
 	// The only right clock may be that of a member that is down. Its last reading drifts, so a small lead proves nothing.
-	if _, lastReading := s.member.ReadClockRange(); lastReading.Sub(latest) > traffic.EpochDuration {
+	if _, lastReading := s.clock.ReadClockRange(); lastReading.Sub(latest) > traffic.EpochDuration {
 		latest = lastReading
 	}
 	return traffic.EpochAt(latest) + 1, nil
@@ -36,7 +36,7 @@ func (s *Syncer) readRemovalEpoch(ctx context.Context) (traffic.Epoch, error) {
 // readEnrollmentEpoch returns the epoch in which an enrollment takes place, and whether a member's clock is behind the shard's.
 // An enrollment that is late makes answers short, so that clock then counts, as far as findEndedEpoch allows.
 func (s *Syncer) readEnrollmentEpoch(ctx context.Context) (_ traffic.Epoch, isUncertain bool, _ error) {
-	now := s.member.ReadClock()
+	now := s.clock.ReadClock()
 	readings, err := s.pollClocks(ctx)
 	if err != nil {
 		return 0, false, err
@@ -53,23 +53,23 @@ func (s *Syncer) readEnrollmentEpoch(ctx context.Context) (_ traffic.Epoch, isUn
 }
 
 // ReadClockRange implements ingest.Roster.
-func (s *Syncer) ReadClockRange() (earliest, latest time.Time) { return s.member.ReadClockRange() }
+func (s *Syncer) ReadClockRange() (earliest, latest time.Time) { return s.clock.ReadClockRange() }
 
 // pollClocks reads the clocks of this shard's members now, since this machine may have been
 // suspended after its last poll. It waits PollTimeout for all, and then for a majority.
 func (s *Syncer) pollClocks(ctx context.Context) ([]time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, member.RemoteTimeout)
 	defer cancel()
-	members := s.member.DescribeOwnShard().Members
+	members := s.membership.DescribeOwnShard().Members
 	replies := make(chan time.Time, len(members))
 	for _, polled := range members {
-		if polled.Name == s.member.Name {
-			replies <- s.member.ReadLocalClock().Round(0)
+		if polled.Name == s.name {
+			replies <- s.clock.ReadLocalClock().Round(0)
 			continue
 		}
 		go func() {
 			for ; ctx.Err() == nil; time.Sleep(member.PollTimeout / 10) {
-				if report, err := s.member.FetchReport(ctx, polled.PeerAddress); err == nil {
+				if report, err := s.reports.FetchReport(ctx, polled.PeerAddress); err == nil {
 					replies <- report.Time()
 					return
 				}
@@ -86,7 +86,7 @@ func (s *Syncer) pollClocks(ctx context.Context) ([]time.Time, error) {
 		case <-timeout:
 			requiredCount = majorityCount
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: coordinator %s read %d of the %d clocks of shard %d", query.ErrNoQuorum, s.member.Name, len(readings), len(members), s.member.Shard)
+			return nil, fmt.Errorf("%w: coordinator %s read %d of the %d clocks of shard %d", query.ErrNoQuorum, s.name, len(readings), len(members), s.shard)
 		}
 	}
 	return readings, nil
@@ -95,7 +95,7 @@ func (s *Syncer) pollClocks(ctx context.Context) ([]time.Time, error) {
 // correctDates moves to the next epoch each enrollment and removal that a clock that was ahead
 // has dated later. The new date is as safe for a removal as the first: see readRemovalEpoch.
 func (s *Syncer) correctDates(ctx context.Context) error {
-	current := s.member.Store.State().Catalog
+	current := s.store.State().Catalog
 	if len(current.ListFutureDatedEdges(s.readCurrentEpoch()+1)) == 0 || len(current.ListFutureDatedEdges(s.findEndedEpoch()+1)) == 0 {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (s *Syncer) findReportedEpoch(shard catalog.Shard) traffic.Epoch {
 	highest := traffic.Epoch(-1)
 	for _, polled := range shard.Members {
 		// An old report only gives a lower bound.
-		if report, _ := s.member.FindRecentReport(polled.Name); report.Report != nil {
+		if report, _ := s.reports.FindRecentReport(polled.Name); report.Report != nil {
 			highest = max(highest, traffic.Epoch(report.HighestEpoch))
 		}
 	}
@@ -171,8 +171,8 @@ func (s *Syncer) findReportedEpoch(shard catalog.Shard) traffic.Epoch {
 // findEndedEpoch returns the highest epoch with a summary, which has ended whatever this shard's clocks read, or -1.
 // A first shard without regions takes the lowest that the shards with regions report, so that one with a wrong clock does not count.
 func (s *Syncer) findEndedEpoch() traffic.Epoch {
-	state := s.member.Store.State()
-	if len(state.Catalog.ListRegions(s.member.Shard)) > 0 {
+	state := s.store.State()
+	if len(state.Catalog.ListRegions(s.shard)) > 0 {
 		return state.HighestEpoch
 	}
 	var reported []traffic.Epoch

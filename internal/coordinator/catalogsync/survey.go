@@ -55,22 +55,22 @@ type survey struct {
 
 // DescribeMember implements peerpb.CoordinatorServer.
 func (s *Syncer) DescribeMember(context.Context, *emptypb.Empty) (*peerpb.MemberState, error) {
-	return s.describeMember(s.member.Store.State())
+	return s.describeMember(s.store.State())
 }
 
 func (s *Syncer) describeMember(state *store.State) (*peerpb.MemberState, error) {
-	shardMap, err := peer.EncodeJSON(s.member.ListShards(state.Catalog), nil)
+	shardMap, err := peer.EncodeJSON(s.membership.ListShards(state.Catalog), nil)
 	recoveries, err := peer.EncodeJSON(state.Catalog.Recoveries(), err)
 	described := &peerpb.MemberState{
-		Name: s.member.Name, Shard: int32(s.member.Shard), ClusterId: s.member.ClusterID(), Generation: s.member.Node.Generation(),
-		IsLeader: s.member.IsLeader(), FeatureVersion: uint32(state.FeatureVersion), Seal: state.Seal,
+		Name: s.name, Shard: int32(s.shard), ClusterId: s.membership.ClusterID(), Generation: s.replica.Generation(),
+		IsLeader: s.replica.IsLeader(), FeatureVersion: uint32(state.FeatureVersion), Seal: state.Seal,
 		CatalogVersion: state.Catalog.Version(), CatalogFeatureVersion: uint32(state.Catalog.FeatureVersion()),
 		ShardMap: shardMap, Recoveries: recoveries, KnownAddresses: s.listKnownAddresses(),
 	}
 	if state.Recovery != nil {
 		described.IsRestored, described.LostEpoch = true, int64(state.Recovery.FirstEpoch)
-	} else if s.member.Node.IsInactive() {
-		described.Retirement = s.member.DescribeCopy()
+	} else if s.replica.IsInactive() {
+		described.Retirement = s.activity.DescribeCopy()
 	}
 	if err == nil {
 		described.RefreshedEpoch, err = s.findRefreshedEpoch()
@@ -80,11 +80,11 @@ func (s *Syncer) describeMember(state *store.State) (*peerpb.MemberState, error)
 
 // listKnownAddresses returns every peer address in this coordinator's catalog, Raft group and configuration.
 func (s *Syncer) listKnownAddresses() []string {
-	addresses := slices.Concat(s.member.FirstShardPeers, s.member.Seeds)
-	for _, number := range s.member.Store.State().Catalog.ShardNumbers() {
-		addresses = append(addresses, s.member.ListPeerAddresses(number)...)
+	addresses := slices.Concat(s.firstShardPeers, s.seeds)
+	for _, number := range s.store.State().Catalog.ShardNumbers() {
+		addresses = append(addresses, s.membership.ListPeerAddresses(number)...)
 	}
-	for _, described := range s.member.DescribeOwnShard().Members {
+	for _, described := range s.membership.DescribeOwnShard().Members {
 		addresses = append(addresses, described.PeerAddress)
 	}
 	slices.Sort(addresses)
@@ -105,7 +105,7 @@ func (s *Syncer) describeAddresses(ctx context.Context, addresses []string) (sta
 	var calls sync.WaitGroup
 	for index, address := range addresses {
 		calls.Go(func() {
-			replies[index], errs[index] = s.member.CallForActivation(address, nil).DescribeMember(ctx, &emptypb.Empty{})
+			replies[index], errs[index] = s.peers.CallForActivation(address, nil).DescribeMember(ctx, &emptypb.Empty{})
 		})
 	}
 	calls.Wait()
@@ -178,5 +178,5 @@ func (s *Syncer) collectWitnessed(ctx context.Context, direct survey) (witnessed
 
 // callMember returns a client of surveyed, which fails once that has another generation.
 func (s *Syncer) callMember(surveyed surveyedMember) peerpb.CoordinatorClient {
-	return s.member.CallForActivation(surveyed.Address, &surveyed.Generation)
+	return s.peers.CallForActivation(surveyed.Address, &surveyed.Generation)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
-	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
@@ -36,8 +36,22 @@ const (
 // Syncer keeps this shard's copy of the catalog current, and commits changes to it on the
 // first shard. It is safe for concurrent use.
 type Syncer struct {
-	member    *member.Member
-	customers *CustomerCache
+	name            string
+	shard           int
+	firstShardPeers []string
+	seeds           []string
+	store           *store.Store
+	logger          *slog.Logger
+	clock           Clock
+	replica         Replica
+	log             Log
+	tasks           Tasks
+	peers           Peers
+	reports         Reports
+	membership      Membership
+	features        Features
+	activity        Activity
+	customers       *CustomerCache
 	// changeMutex serializes this coordinator's changes to the catalog, which would otherwise retry each other.
 	changeMutex wait.Mutex
 	// departureMutex does the same for its writes of the pending departures.
@@ -55,14 +69,32 @@ type Syncer struct {
 	slowCopies chan slowCopy
 }
 
-// NewSyncer returns the syncer of self's shard.
-func NewSyncer(self *member.Member, customers *CustomerCache) *Syncer {
-	return &Syncer{member: self, customers: customers, slowCopies: make(chan slowCopy)}
+// NewSyncer returns the syncer of one shard.
+func NewSyncer(dependencies Dependencies, customers *CustomerCache) *Syncer {
+	return &Syncer{
+		name:            dependencies.Name,
+		shard:           dependencies.Shard,
+		firstShardPeers: dependencies.FirstShardPeers,
+		seeds:           dependencies.Seeds,
+		store:           dependencies.Store,
+		logger:          dependencies.Logger,
+		clock:           dependencies.Clock,
+		replica:         dependencies.Replica,
+		log:             dependencies.Log,
+		tasks:           dependencies.Tasks,
+		peers:           dependencies.Peers,
+		reports:         dependencies.Reports,
+		membership:      dependencies.Membership,
+		features:        dependencies.Features,
+		activity:        dependencies.Activity,
+		customers:       customers,
+		slowCopies:      make(chan slowCopy),
+	}
 }
 
 // ReadCatalogVersion implements peerpb.CoordinatorServer.
 func (s *Syncer) ReadCatalogVersion(ctx context.Context, _ *emptypb.Empty) (*peerpb.CatalogVersion, error) {
-	state, err := s.member.ReadState(ctx)
+	state, err := s.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -71,12 +103,12 @@ func (s *Syncer) ReadCatalogVersion(ctx context.Context, _ *emptypb.Empty) (*pee
 
 // ReadChanges implements peerpb.CoordinatorServer.
 func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion) (*peerpb.JSON, error) {
-	if _, err := s.member.ReadState(ctx); err != nil {
+	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
-	changes, err := s.member.Store.ReadChanges(request.Version, copyPageBytes)
+	changes, err := s.store.ReadChanges(request.Version, copyPageBytes)
 	// This follows the read, during which the version can rise.
-	if required := s.member.Store.State().Catalog.FeatureVersion(); required > max(int(request.FeatureVersion), catalog.FirstFeatureVersion) {
+	if required := s.store.State().Catalog.FeatureVersion(); required > max(int(request.FeatureVersion), catalog.FirstFeatureVersion) {
 		return nil, fmt.Errorf("the catalog has feature version %d: upgrade every coordinator of the calling shard%.0w", required, errortype.ErrConflict)
 	}
 	return peer.EncodeJSON(changes, err)
@@ -84,10 +116,10 @@ func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion
 
 // ReadCustomerMap implements peerpb.CoordinatorServer.
 func (s *Syncer) ReadCustomerMap(ctx context.Context, request *peerpb.CustomerMapRequest) (*peerpb.CustomerMap, error) {
-	if _, err := s.member.ReadState(ctx); err != nil {
+	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
-	chunk, err := s.member.Store.ReadCustomerMapChunk(request.Digest, request.GetChunkIndex())
+	chunk, err := s.store.ReadCustomerMapChunk(request.Digest, request.GetChunkIndex())
 	return &peerpb.CustomerMap{Encoded: chunk, IsChunk: true}, err
 }
 
@@ -110,7 +142,7 @@ func (s *Syncer) RegisterShard(ctx context.Context, request *peerpb.JSON) (*empt
 // It fails rather than overwrite a change that follows baseVersion. Joins wait while prepare runs.
 func (s *Syncer) commitChange(ctx context.Context, baseVersion uint64, prepare func(*catalog.Catalog) (catalog.Change, error)) (*catalog.Catalog, error) {
 	return s.commitVersionedChange(ctx, func(state *store.State) (catalog.Change, error) {
-		if err := s.member.CheckActive(); err != nil {
+		if err := s.activity.CheckActive(); err != nil {
 			return catalog.Change{}, err
 		}
 		change, err := prepare(state.Catalog)
@@ -132,14 +164,14 @@ func (s *Syncer) commitChange(ctx context.Context, baseVersion uint64, prepare f
 
 // commitVersionedChange is commitChange for a change that has its Version, and that a copy may make.
 func (s *Syncer) commitVersionedChange(ctx context.Context, prepare func(*store.State) (catalog.Change, error)) (*catalog.Catalog, error) {
-	if s.member.Shard != catalog.FirstShard {
+	if s.shard != catalog.FirstShard {
 		return nil, fmt.Errorf("coordinator %s belongs to shard %d, and only shard %d changes the catalog: check first_shard_peers",
-			s.member.Name, s.member.Shard, catalog.FirstShard)
+			s.name, s.shard, catalog.FirstShard)
 	}
 	s.changeMutex.Lock()
 	defer s.changeMutex.Unlock()
 	for {
-		state, err := s.member.ReadState(ctx)
+		state, err := s.log.ReadState(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -150,9 +182,9 @@ func (s *Syncer) commitVersionedChange(ctx context.Context, prepare func(*store.
 		s.addAuditEntry(ctx, state.Catalog, &change)
 		if err := s.proposeChange(ctx, state.Catalog.AddInheritedLabels(change)); !errors.Is(err, catalog.ErrVersionMismatch) {
 			if err == nil && change.Audit != nil && change.Audit.Actor != "" {
-				s.member.Logger.Info("audit", "actor", change.Audit.Actor, "change", change.Audit.Description)
+				s.logger.Info("audit", "actor", change.Audit.Actor, "change", change.Audit.Description)
 			}
-			return s.member.Store.State().Catalog, err
+			return s.store.State().Catalog, err
 		}
 	}
 }
@@ -164,7 +196,7 @@ func (s *Syncer) readBaseCatalog(ctx context.Context) (*catalog.Catalog, error) 
 }
 
 // readCurrentEpoch returns the epoch of the shard's clock.
-func (s *Syncer) readCurrentEpoch() traffic.Epoch { return traffic.EpochAt(s.member.ReadClock()) }
+func (s *Syncer) readCurrentEpoch() traffic.Epoch { return traffic.EpochAt(s.clock.ReadClock()) }
 
 func convertCatalogError(err error) error {
 	switch {
@@ -185,16 +217,16 @@ func (s *Syncer) proposeChange(ctx context.Context, change catalog.Change) error
 	if err != nil {
 		return err
 	}
-	return s.member.ProposeCommand(ctx, command)
+	return s.log.ProposeCommand(ctx, command)
 }
 
 func (s *Syncer) proposeCustomerMap(ctx context.Context, digest uint64, encoded []byte) error {
-	commands, err := s.member.Store.EncodeAbsentChunks(digest, encoded)
+	commands, err := s.store.EncodeAbsentChunks(digest, encoded)
 	if err != nil {
 		return err
 	}
 	for _, command := range commands {
-		if err := s.member.ProposeCommand(ctx, command); err != nil {
+		if err := s.log.ProposeCommand(ctx, command); err != nil {
 			return err
 		}
 	}
@@ -203,37 +235,37 @@ func (s *Syncer) proposeCustomerMap(ctx context.Context, digest uint64, encoded 
 
 // ReadCatalog returns the newest catalog, or this shard's copy if the first shard is unreachable.
 func (s *Syncer) ReadCatalog(ctx context.Context) (*catalog.Catalog, error) {
-	if _, err := s.member.ReadState(ctx); err != nil {
+	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
-	if s.member.Shard != catalog.FirstShard {
+	if s.shard != catalog.FirstShard {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		_ = s.copyCatalog(ctx, s.member.CallShard(catalog.FirstShard)) // MaintainCatalog reports failures
+		_ = s.copyCatalog(ctx, s.peers.CallShard(catalog.FirstShard)) // MaintainCatalog reports failures
 	}
-	return s.member.Store.State().Catalog, nil
+	return s.store.State().Catalog, nil
 }
 
 // ReachCatalogVersion returns a state whose catalog is at least as new as the sender's.
 func (s *Syncer) ReachCatalogVersion(ctx context.Context, sender *peerpb.Sender) (*store.State, error) {
-	if state := s.member.Store.State(); state.Catalog.Version() >= sender.GetCatalogVersion() {
+	if state := s.store.State(); state.Catalog.Version() >= sender.GetCatalogVersion() {
 		return state, nil
 	}
-	if s.member.Shard == catalog.FirstShard { // It has every change, and copies none.
-		state, err := s.member.ReadState(ctx)
+	if s.shard == catalog.FirstShard { // It has every change, and copies none.
+		state, err := s.log.ReadState(ctx)
 		if err == nil && state.Catalog.Version() < sender.GetCatalogVersion() {
 			err = fmt.Errorf("%w: the first shard lacks version %d of the catalog, which shard %d has", errortype.ErrNotReady, sender.GetCatalogVersion(), sender.GetShard())
 		}
 		return state, err
 	}
 	source := int(sender.GetShard())
-	if len(s.member.ListPeerAddresses(source)) == 0 {
+	if len(s.membership.ListPeerAddresses(source)) == 0 {
 		source = catalog.FirstShard
 	}
-	if err := s.copyCatalog(ctx, s.member.CallShard(source)); err != nil {
+	if err := s.copyCatalog(ctx, s.peers.CallShard(source)); err != nil {
 		return nil, fmt.Errorf("copy version %d of the catalog from shard %d: %w", sender.GetCatalogVersion(), source, err)
 	}
-	return s.member.Store.State(), nil
+	return s.store.State(), nil
 }
 
 // Contract implements api.Backend.

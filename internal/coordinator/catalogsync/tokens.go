@@ -31,11 +31,11 @@ func describeJoinToken(token catalog.JoinToken) api.JoinToken {
 
 // CreateJoinToken implements api.Admin.
 func (a *Admin) CreateJoinToken(ctx context.Context, token api.NewJoinToken) (api.CreatedJoinToken, error) {
-	if err := token.Validate(a.member.ReadClock()); err != nil {
+	if err := token.Validate(a.clock.ReadClock()); err != nil {
 		return api.CreatedJoinToken{}, fmt.Errorf("%w%.0w", err, query.ErrBadRequest)
 	}
 	// An earlier release would store the token without these.
-	if err := a.member.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && (len(token.Labels) > 0 || token.Layer != "") {
+	if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && (len(token.Labels) > 0 || token.Layer != "") {
 		return api.CreatedJoinToken{}, fmt.Errorf("labels or a layer: %w", err)
 	}
 	request, err := peer.EncodeJSON(catalog.JoinToken{
@@ -61,7 +61,7 @@ func (a *Admin) CommitJoinToken(ctx context.Context, request *peerpb.JSON) (*pee
 		return nil, err
 	}
 	current, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-		tokens, err := current.PrepareJoinToken(requested, a.member.ReadClock())
+		tokens, err := current.PrepareJoinToken(requested, a.clock.ReadClock())
 		return catalog.Change{JoinTokens: tokens}, err
 	})
 	if err != nil {

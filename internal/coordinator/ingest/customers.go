@@ -106,7 +106,8 @@ func (s *Server) sendCustomerMap(ctx context.Context, request *ingestpb.FetchCus
 		return err
 	}
 	// The chunks of a map that no schema names may be incomplete.
-	if !s.config.Store.State().Catalog.HasCustomerMap(request.GetDigest()) {
+	current := s.config.Store.State().Catalog
+	if !current.HasCustomerMap(request.GetDigest()) {
 		return status.Errorf(codes.NotFound, "no schema names customer map %016x", request.GetDigest())
 	}
 	encoded, err := s.customerMaps.loadMap(s.config.Store, request.GetDigest())
@@ -116,7 +117,7 @@ func (s *Server) sendCustomerMap(ctx context.Context, request *ingestpb.FetchCus
 		return err
 	}
 	isPatch := false
-	if baseDigest := request.GetBaseDigest(); baseDigest != 0 && s.config.Store.State().Catalog.HasCustomerMap(baseDigest) {
+	if baseDigest := request.GetBaseDigest(); baseDigest != 0 && current.HasCustomerMap(baseDigest) {
 		if patch := s.customerMaps.loadPatch(s.config.Store, baseDigest, request.GetDigest(), encoded); patch != nil {
 			encoded, isPatch = patch, true
 		}

@@ -33,8 +33,6 @@ type Member struct {
 	IngestAddress   string
 	Shard           int
 	FirstShardPeers []string
-	// Seeds is the key peers of that configuration.
-	Seeds []string
 	// ConfiguredRetention is this coordinator's own. FindRetention returns the one that applies.
 	ConfiguredRetention Retention
 	Disk                Disk

@@ -16,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -30,10 +31,10 @@ const wholeAllocationTimeout = 3 * time.Second
 
 // ReportStatus implements peerpb.CoordinatorServer.
 func (r *Router) ReportStatus(context.Context, *emptypb.Empty) (*peerpb.Report, error) {
-	return r.newReport(), nil
+	return r.newReport(r.store.State()), nil
 }
 
-func (r *Router) newReport() *peerpb.Report {
+func (r *Router) newReport(state *store.State) *peerpb.Report {
 	node := r.replica.Status()
 	var unknownEdgeIDs []uint32
 	for _, id := range r.ingest.ListUnknownEdges() {
@@ -49,12 +50,12 @@ func (r *Router) newReport() *peerpb.Report {
 		IsStarting:         r.clock.ReadLocalClock().Sub(r.startedAt) < ingest.RecentCallerAge,
 		CatalogError:       r.syncer.DescribeCopyFailure(),
 		ApiUrl:             r.apiURL,
-		FeatureVersion:     uint32(r.store.State().FeatureVersion),
-		CutoffEpoch:        int64(r.store.State().Cutoff),
+		FeatureVersion:     uint32(state.FeatureVersion),
+		CutoffEpoch:        int64(state.Cutoff),
 		HistorySpace:       r.limits.DescribeHistorySpace(),
 		HistoryUsage:       r.readUsage(),
 		UnendedSpan:        r.describeUnendedSpan(),
-		HighestEpoch:       int64(r.store.State().HighestEpoch),
+		HighestEpoch:       int64(state.HighestEpoch),
 		State:              node.State,
 		WaitingFor:         node.WaitingFor,
 		Generation:         node.Generation,
@@ -65,7 +66,7 @@ func (r *Router) newReport() *peerpb.Report {
 		ActiveEdgeCount:    int64(r.ingest.CountActiveEdges()),
 		RelayedEdgeCounts:  r.ingest.CountRelayedEdges(),
 		BacklogCount:       int64(r.ingest.BacklogCount()),
-		CatalogVersion:     r.store.State().Catalog.Version(),
+		CatalogVersion:     state.Catalog.Version(),
 		UnixNanoseconds:    r.clock.ReadLocalClock().UnixNano(),
 	}
 }
@@ -84,8 +85,9 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 		r.reports.RefreshReports(ctx)
 	}
 	calls.Wait()
-	current := r.store.State().Catalog
-	own := r.newReport()
+	state := r.store.State()
+	current := state.Catalog
+	own := r.newReport(state)
 	schema := current.NewestSchema()
 	status := api.Status{
 		Name:          r.name,
@@ -105,9 +107,9 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 	if status.CopyReason = r.activity.DescribeCopy(); status.CopyReason != "" {
 		own.State, own.WaitingFor = "copy", r.replica.ListOlderMembers()
 		// A drill is ready for queries. Beside the live shard, or after its retirement, a client should ask another coordinator.
-		status.Ready = status.Ready && r.store.State().Recovery != nil
+		status.Ready = status.Ready && state.Recovery != nil
 	}
-	if epoch, exists := r.store.State().FindUnconfirmedEpoch(); exists {
+	if epoch, exists := state.FindUnconfirmedEpoch(); exists {
 		status.UnconfirmedEpoch = &epoch
 	}
 	if options.OmitShards {
