@@ -38,6 +38,21 @@ Silence was first judged for the whole exporter, so one line card could stop for
 | When the expectation ends | With the templates, after 24 hours; at a reload; at the exporter's retirement | At the retirement. The first two would make a dead card complete without anyone's decision. The load is stored, so a restart of the edge keeps the bound. |
 | An exporter restarts with other IDs | Degraded until retired; replace the stopped domains | Replace them, but only if every domain that still sends began after the stop. |
 
+## A lost redefinition
+
+If the datagram that redefines a template is lost, and the new records have the old length, they decode without an error. Only the epoch of the gap was marked. The same holds for a lost announcement of a rate, for an undecodable datagram, for a drop in the socket, and for stored templates after a restart of the edge. Each template and announcement now has the index of the datagram that last stated it, and an epoch that uses one from before the latest loss is marked.
+
+| Option | Effect of one lost datagram, with templates every 30 minutes | Choice |
+| --- | --- | --- |
+| Discard the templates, or treat the records as lost | The edge is missing for up to 180 epochs, and their counts are gone for good, although the template has almost never changed. So it is after each restart of the edge. | No |
+| Count them, with `counted_loss` | The answer would claim that its bounds allow for the loss. A flow's misread counter has no bound. | No |
+| Count them, with a reason of its own that has no bound | Up to 180 epochs are partial, and keep their counts. | Yes: `template_unconfirmed` |
+| Mark only if the refresh differs | Healthy links stay complete, but the epochs before that refresh are complete and wrong. | Only in addition |
+
+A lossy link with a long interval is then partial most of the time: with a loss every L and a refresh every R, about R/(2L) of it, by calculation. The manual's settings for routers have an R of 10 to 30 s. `fixed_templates: true` lifts the mark, and the log names it.
+
+The first idea relied on gaps alone, which is not enough for IPFIX: its numbers count data records, so a lost message of templates leaves none. A redefinition of an IPFIX template that was in use therefore marks the epoch in which it arrives, as does one that is reordered with its data.
+
 ## Evidence that comes after the seal
 
 A lost datagram shows at the next one. The seal did not wait for that unless the silence could hold a whole datagram and four records more, although one flow record can be most of an epoch. It now waits for the next datagram of each domain that has sent in the epoch: up to 1.2 s for flows, and for packets only if the domain is busy enough to be overdue by 2 s. On real processes, with a datagram every 0.8 s and the last of an epoch dropped, that epoch is now missing with `sequence_gap`. The cost is freshness: an edge with a quiet domain of flows reports up to 1.2 s later, and the default epoch waits for it.

@@ -63,9 +63,11 @@ const (
 	ReasonClockUnverified Reason = "clock_unverified"
 	// ReasonDelayExceeded states that a flow was exported later than its exporter's max_delay. No bound allows for that.
 	ReasonDelayExceeded Reason = "delay_exceeded"
+	// ReasonTemplateUnconfirmed states that records were decoded by a template or a rate that a lost datagram may have replaced. No bound allows for that.
+	ReasonTemplateUnconfirmed Reason = "template_unconfirmed"
 )
 
 // IsDegradation reports whether an edge that has r in a single epoch is counted.
 func (r Reason) IsDegradation() bool {
-	return r == ReasonCountedLoss || r == ReasonClockUnverified || r == ReasonDelayExceeded
+	return r == ReasonCountedLoss || r == ReasonClockUnverified || r == ReasonDelayExceeded || r == ReasonTemplateUnconfirmed
 }

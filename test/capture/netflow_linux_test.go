@@ -144,7 +144,7 @@ func runChecks(checks ...func()) {
 
 // testSampledFrames loses datagrams of an exporter of element 315.
 func (c *fixture) testSampledFrames(t *testing.T) {
-	l := c.startExporterLab(t, "psamp", 12055, "kind: packets, default_rate: 4", "-v", "psamp", "-s", "4")
+	l := c.startExporterLab(t, "psamp", 12055, "kind: packets, default_rate: 4, fixed_templates: true", "-v", "psamp", "-s", "4")
 	runChecks(l.checkEpoch("", nil), l.checkEpoch(traffic.ReasonCountedLoss, func() { l.isLossy.Store(true) }), l.checkEpoch("", nil))
 }
 
@@ -184,7 +184,8 @@ func TestRealExporterReachesCluster(t *testing.T) {
 			c := startLayerCluster(t, traffic.SketchKeyed, 10*time.Second)
 			runConcurrently(t, map[string]func(*testing.T){
 				"edge restart":   c.testEdgeRestart,
-				"bounded loss":   c.testLostFlows("bounded", 12057, ", max_packet_rate: 20000", traffic.ReasonCountedLoss),
+				"bounded loss":   c.testLostFlows("bounded", 12057, ", max_packet_rate: 20000, fixed_templates: true", traffic.ReasonCountedLoss),
+				"lost template":  c.testLostFlows("template", 12060, ", max_packet_rate: 20000", traffic.ReasonTemplateUnconfirmed),
 				"unbounded loss": c.testLostFlows("unbounded", 12058, "", traffic.ReasonSequenceGap),
 				"rate change":    c.testRateChange,
 			})

@@ -34,7 +34,8 @@ type flowFleet struct {
 	// countWirePackets returns the packets that passed the router in an epoch. The routers read both fields while they run.
 	countWirePackets atomic.Pointer[func(traffic.Epoch) uint64]
 	// lateEpoch is the epoch in which a flow exceeds its delay.
-	lateEpoch atomic.Int64
+	lateEpoch              atomic.Int64
+	hasUnconfirmedTemplate atomic.Bool
 }
 
 func (f *flowFleet) setWirePackets(count func(traffic.Epoch) uint64) {
@@ -69,7 +70,8 @@ func (f *flowFleet) startRouter(name string, edge api.NewEdge, maxDelay time.Dur
 		}}
 	}
 	host.EditTotals = func(epoch traffic.Epoch, totals *meter.Totals) {
-		totals.IsDelayExceeded = int64(epoch) == f.lateEpoch.Load()
+		isMarked := int64(epoch) == f.lateEpoch.Load()
+		totals.IsDelayExceeded, totals.IsTemplateUnconfirmed = isMarked, isMarked && f.hasUnconfirmedTemplate.Load()
 		totals.MaxDelaySeconds, totals.HasFlowRecords = uint8(maxDelay.Seconds()), maxDelay > 0
 	}
 	testkit.RequireNoError(f.t, host.Enroll(edge))
@@ -85,7 +87,15 @@ func (f *flowFleet) query(request query.Request) *query.Answer {
 }
 
 func TestAnswersOfFlowsStateTheirTimeBasis(t *testing.T) {
+	for _, reason := range []traffic.Reason{traffic.ReasonDelayExceeded, traffic.ReasonTemplateUnconfirmed} {
+		t.Run(string(reason), func(t *testing.T) { testTimeBasis(t, reason) })
+	}
+}
+
+// testTimeBasis degrades one epoch with reason.
+func testTimeBasis(t *testing.T, reason traffic.Reason) {
 	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		f.hasUnconfirmedTemplate.Store(reason == traffic.ReasonTemplateUnconfirmed)
 		lateEpoch := traffic.EpochAt(time.Now().Truncate(time.Minute).Add(2 * time.Minute))
 		f.lateEpoch.Store(int64(lateEpoch))
 		time.Sleep(8 * time.Minute)
@@ -99,8 +109,8 @@ func TestAnswersOfFlowsStateTheirTimeBasis(t *testing.T) {
 			request.Layer = flows
 			answer := f.query(request)
 			if gaps := answer.Coverage.Degraded; answer.Source != source || answer.Timing != expected || answer.Target != nil || answer.Results[0].MeetsTarget ||
-				!answer.Partial || len(gaps) != 1 || gaps[0].Reason != traffic.ReasonDelayExceeded {
-				t.Errorf("the answer from %s is %+v, expected %+v, no target and delay_exceeded", source, answer, expected)
+				!answer.Partial || len(gaps) != 1 || gaps[0].Reason != reason {
+				t.Errorf("the answer from %s is %+v, expected %+v, no target and %s", source, answer, expected, reason)
 			}
 		}
 		long := f.query(query.Request{Layer: flows, Dimension: traffic.DstPort, Start: end, End: end.Add(10 * flowDelay)})

@@ -67,6 +67,9 @@ func Describe(whole *summary.Summary, direction traffic.Direction) Source {
 	if sealed.Missing == "" && sealed.IsDelayExceeded {
 		source.Loss.Reason = traffic.ReasonDelayExceeded
 	}
+	if sealed.Missing == "" && sealed.IsTemplateUnconfirmed {
+		source.Loss.Reason = traffic.ReasonTemplateUnconfirmed
+	}
 	if sealed.Missing == "" && sealed.IsClockUnverified {
 		source.Loss.Reason = traffic.ReasonClockUnverified
 	}

@@ -201,9 +201,12 @@ func (d *drawing) buildBlock(rows Frame) *Block {
 	for _, c := range StoredFields {
 		section.ObservedFields = section.ObservedFields.With(c.Field.ID) &^ d.Unobserved
 	}
-	if d.Totals.IsDelayExceeded {
+	switch {
+	case d.Totals.IsTemplateUnconfirmed:
+		section.Degradation = TemplateUnconfirmed
+	case d.Totals.IsDelayExceeded:
 		section.Degradation = DelayExceeded
-	} else if d.Totals.IsDegraded() {
+	case d.Totals.IsDegraded():
 		section.Degradation = CountedLoss
 	}
 	block := &Block{Minute: FindMinute(d.Epoch), Direction: d.Direction, Rows: rows}

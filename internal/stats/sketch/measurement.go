@@ -40,6 +40,8 @@ type Totals struct {
 	// long after the packet was on the wire. IsDelayExceeded is set if a flow was later still.
 	MaxDelaySeconds uint8 `handover:"-"`
 	IsDelayExceeded bool  `handover:"-"`
+	// IsTemplateUnconfirmed is set if a NetFlow record was decoded by a template or a rate that may have been outdated.
+	IsTemplateUnconfirmed bool `handover:"-"`
 	// HasFlowRecords is set if a sample sums packets of unknown lengths, and may stand for any number of them. No
 	// further stage may then keep samples with equal probabilities. A summary does not encode it.
 	HasFlowRecords bool `handover:"-"`
@@ -77,9 +79,9 @@ func (t *Totals) BoundLostBytes() float64 {
 	return float64(t.LostPackets-t.AmbiguousPackets)*float64(t.MaxPacketBytes) + float64(t.AmbiguousPackets)*float64(min(t.MaxPacketBytes, maxHeaderBytes))
 }
 
-// IsDegraded reports whether the totals have loss or excess, so that an answer with them is partial.
+// IsDegraded reports whether the totals have loss, excess or an unconfirmed template, so that an answer with them is partial.
 func (t *Totals) IsDegraded() bool {
-	return t.HasLoss() || t.ExcessPackets > 0
+	return t.HasLoss() || t.ExcessPackets > 0 || t.IsTemplateUnconfirmed
 }
 
 // Measurement is the result of one epoch in one direction, ready to be sealed.
@@ -120,6 +122,7 @@ func (m *Measurement) AddTotals(other Measurement) {
 	m.Missing = cmp.Or(m.Missing, other.Missing)
 	m.MaxDelaySeconds = max(m.MaxDelaySeconds, other.MaxDelaySeconds)
 	m.IsDelayExceeded = m.IsDelayExceeded || other.IsDelayExceeded
+	m.IsTemplateUnconfirmed = m.IsTemplateUnconfirmed || other.IsTemplateUnconfirmed
 	m.HasFlowRecords = m.HasFlowRecords || other.HasFlowRecords
 }
 

@@ -38,6 +38,8 @@ const (
 	flagInterfaces
 	// flagDelay is set only in a layer of flows, which needs feature version 4.
 	flagDelay
+	// flagTemplateUnconfirmed needs feature version 4.
+	flagTemplateUnconfirmed
 	flagLimit
 )
 
@@ -76,6 +78,7 @@ func (h *Header) appendDirection(data []byte) []byte {
 	setFlag(flagFineLengths, h.HasFineLengths && h.Missing == "")
 	setFlag(flagInterfaces, h.Interfaces != "" && h.Missing == "")
 	setFlag(flagDelay, h.MaxDelaySeconds != 0 && h.Missing == "")
+	setFlag(flagTemplateUnconfirmed, h.IsTemplateUnconfirmed && h.Missing == "")
 	setFlag(flagExcess, h.ExcessPackets != 0 && h.Missing == "")
 
 	data = appendUvarints(data, flags)
@@ -197,6 +200,7 @@ func readDirection(r *reader, h Header) Header {
 		encoded := r.readUvarint("delay", 2, 2*uint64(traffic.MaxExportDelay.Seconds())+1)
 		h.MaxDelaySeconds, h.IsDelayExceeded = uint8(encoded>>1), encoded&1 != 0
 	}
+	h.IsTemplateUnconfirmed = flags&flagTemplateUnconfirmed != 0
 	h.HasFineLengths = flags&flagFineLengths != 0
 	if flags&flagInterfaces != 0 {
 		h.Interfaces = InterfaceList(r.readSection("interfaces", MaxBytes))

@@ -60,6 +60,9 @@ func (r *Receiver) FinishCapture(recorder *meter.Recorder) (meter.Measurement, C
 	if index := slices.Index(state.isUnbounded[:], true); index >= 0 {
 		r.capture.Reason = causes[index].reason
 	}
+	if state.causes[causeTemplateUnconfirmed] != nil && r.capture.Reason == "" {
+		r.capture.Reason = traffic.ReasonTemplateUnconfirmed
+	}
 	clear(state.isUnbounded[:])
 	r.capture.Causes = r.applyLoss(&measurement, state)
 	return measurement, r.capture, nil

@@ -74,6 +74,8 @@ type ExporterConfig struct {
 	MaxPacketRate float64 `yaml:"max_packet_rate,omitempty"`
 	// KeepsFlowStart states that each record of a long flow repeats the time of its first packet, so only its last is compared with MaxDelay.
 	KeepsFlowStart bool `yaml:"keeps_flow_start,omitempty"`
+	// HasFixedTemplates states that the exporter changes a template or an announced rate only when it restarts, so no lost datagram has done so.
+	HasFixedTemplates bool `yaml:"fixed_templates,omitempty"`
 }
 
 // Range implements telemetry.Declaration.

@@ -37,6 +37,9 @@ type exporter struct {
 	// isExpected is set if the edge knew of it before its first datagram, so that the time before that is missing.
 	isExpected bool
 
+	// datagramCount is the index of the latest datagram.
+	datagramCount datagramIndex
+
 	domains map[domainID]*domain
 	rates   rateTable
 	// assumed has been counted at config.DefaultRate since the last new announcement.
@@ -63,6 +66,8 @@ type domain struct {
 	initMilliseconds uint64
 	// restartCount invalidates the sets that were held before a restart.
 	restartCount int
+	// lossIndex is that of the first datagram after the latest loss. Earlier refreshes are unconfirmed.
+	lossIndex datagramIndex
 }
 
 // findExporter returns the exporter at address, which it adds on first use. It returns nil if the configuration does not list it.
@@ -138,12 +143,14 @@ func (r *Receiver) findDomain(e *exporter, id domainID) *domain {
 func (t *template) measureBytes() int { return templateBytes + 2*len(t.definition) }
 
 // defineTemplates stores the templates of a set's content. A template past the limit also deletes the one that it replaces.
-func (r *Receiver) defineTemplates(e *exporter, d *domain, setID uint16, content []byte, now time.Time) error {
+// It calls onDefinition for each template, with the one that had its ID: nil, another one, or itself.
+func (r *Receiver) defineTemplates(e *exporter, d *domain, setID uint16, content []byte, now time.Time, onDefinition func(previous, t *template)) error {
 	for len(content) >= 4 {
 		id := uint16(content[0])<<8 | uint16(content[1])
 		previous := d.templates[id]
 		if previous != nil && previous.setID == setID && bytes.HasPrefix(content, previous.definition) {
 			content = content[len(previous.definition):]
+			onDefinition(previous, previous)
 			continue
 		}
 		t, length, err := parseTemplate(setID, content)
@@ -165,6 +172,7 @@ func (r *Receiver) defineTemplates(e *exporter, d *domain, setID uint16, content
 			t.replacedTime = now
 		}
 		d.templates[id], r.isStateChanged = t, true
+		onDefinition(previous, t)
 	}
 	return nil
 }

@@ -41,6 +41,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 				e.checkReadiness(state, rate)
 				r.checkDomains(e, state, measurement.Epoch, now, rate)
 			}
+			e.checkRefreshes(state, measurement.Epoch.End())
 			e.addDatagramLoss(state, measurement.Epoch, rate)
 		}
 		r.expireState(e, now)
@@ -67,6 +68,7 @@ func (r *Receiver) applyLoss(measurement *meter.Measurement, state *epochState) 
 	measurement.ExcessPackets += telemetry.BoundPackets(0, state.excessPackets)
 	measurement.ExcessBytes += uint64(math.Ceil(min(state.excessBytes, maxEpochBytes)))
 	measurement.IsDelayExceeded = state.causes[causeDelayExceeded] != nil
+	measurement.IsTemplateUnconfirmed = state.causes[causeTemplateUnconfirmed] != nil
 	for c, err := range state.causes {
 		if err != nil {
 			r.metrics.lossEpochs.WithLabelValues(causes[c].name).Inc()

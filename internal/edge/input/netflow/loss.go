@@ -28,6 +28,7 @@ const (
 	causeNoAddresses
 	causeRateChange
 	causeDelayExceeded
+	causeTemplateUnconfirmed
 	causeCount
 )
 
@@ -52,6 +53,8 @@ var causes = [causeCount]struct {
 	causeNoAddresses:      {"no_addresses", "", "its records lack the source or destination address"},
 	causeRateChange:       {"rate_change", "", "its sampling rate has changed, so either rate may apply to some records"},
 	causeDelayExceeded:    {"delay_exceeded", "", "a record is older than max_delay; shorten its flow timeouts, or raise max_delay"},
+	causeTemplateUnconfirmed: {"template_unconfirmed", "", "it has not repeated a template or sampling rate since datagrams were lost or the edge started; " +
+		"shorten its refresh intervals, or set fixed_templates: true if it changes neither without a restart"},
 }
 
 // epochState collects the evidence of loss in an epoch that is not finished.
@@ -65,15 +68,17 @@ type epochState struct {
 	// discardedDatagrams were undecodable, by exporter. overflowCount were dropped by the socket.
 	discardedDatagrams map[*exporter]uint64
 	overflowCount      uint64
-	held               []*heldMessage
-	heldBytes          int
+	// oldestRefreshes has the oldest refresh of each domain that the epoch's counts depend on.
+	oldestRefreshes map[refreshSource]datagramIndex
+	held            []*heldMessage
+	heldBytes       int
 }
 
 // findEpoch returns the state of an epoch, which it creates on first use.
 func (r *Receiver) findEpoch(epoch traffic.Epoch) *epochState {
 	state := r.epochs[epoch]
 	if state == nil {
-		state = &epochState{discardedDatagrams: map[*exporter]uint64{}}
+		state = &epochState{discardedDatagrams: map[*exporter]uint64{}, oldestRefreshes: map[refreshSource]datagramIndex{}}
 		r.epochs[epoch] = state
 	}
 	return state

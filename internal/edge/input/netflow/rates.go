@@ -50,6 +50,7 @@ type announcement struct {
 	LowRate    uint32    `json:"low_rate,omitempty"`
 	HighRate   uint32    `json:"high_rate,omitempty"`
 	ChangeTime time.Time `json:"change_time,omitzero"`
+	refresh    refresh
 	// unconfirmed has been counted at Rate since Time. The next announcement can show that another rate applied.
 	unconfirmed counters
 	// borrowedByOthers has been counted at Rate in other domains, and borrowedByOwn in its own for records that nothing
@@ -147,14 +148,15 @@ func (t *rateTable) find(query rateScope) (*announcement, error) {
 }
 
 // announce stores the rate of an options record, or of a NetFlow 5 header.
-func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate uint32, refusal error) {
+func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate uint32, refusal error, stated refresh) {
 	e, table := m.exporter, &m.exporter.rates
 	var cause string
 	if refusal != nil {
 		cause = refusal.Error()
 	}
 	index := slices.IndexFunc(table.announcements, func(a *announcement) bool { return a.Scope == scope && a.OptionsTemplate == optionsTemplate })
-	if index < 0 {
+	isNew := index < 0
+	if isNew {
 		if rate == 0 && refusal == nil {
 			return
 		}
@@ -183,8 +185,11 @@ func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate u
 			}
 		}
 		a.Rate, a.Refusal, a.ChangeTime, table.lookups, m.isStateChanged = rate, cause, m.now, nil, true
+		a.refresh = refresh{} // If the datagram is late, either rate may be the newer one.
 	}
-	a.Time, a.unconfirmed = m.now, counters{}
+	if a.Time, a.unconfirmed = m.now, (counters{}); !m.isLate || isNew {
+		a.refresh = stated
+	}
 }
 
 // addRateDoubt widens the bounds of traffic that is counted at countedRate, and may have been sampled at otherRate.
@@ -219,7 +224,8 @@ func (m *messageReader) readOptions(t *template) {
 		scope.Interface = r.readID(slotInput)
 	}
 	rate, err := r.readRate()
-	m.announce(scope, t.id, rate, err)
+	// The rate is only as certain as the template by which it was decoded.
+	m.announce(scope, t.id, rate, err, refresh{m.domain, min(m.index, t.refresh.index)})
 }
 
 // chooseRate returns the rate of m.record, which is 0 if none is stated, and the announcement that it is from, or nil.
@@ -236,7 +242,9 @@ func (m *messageReader) chooseRate(t *template) (rate uint32, _ *announcement, e
 		}
 		if query != m.lastQuery {
 			m.lastQuery = query
-			m.lastLookup.found, m.lastLookup.err = e.rates.find(query)
+			if m.lastLookup.found, m.lastLookup.err = e.rates.find(query); m.lastLookup.found != nil && e.config.OverrideRate == 0 {
+				m.noteUse(m.lastLookup.found.refresh)
+			}
 		}
 		switch a, err = m.lastLookup.found, m.lastLookup.err; {
 		case a == nil || err != nil:

@@ -82,7 +82,10 @@ type message struct {
 	domain   *domain
 	header   header
 	now      time.Time
-	usage    usage
+	index    datagramIndex
+	// isLate is set if a datagram with a higher sequence number has arrived before it.
+	isLate bool
+	usage  usage
 }
 
 // Record implements telemetry.Receiver. Finish reports what its error describes.
@@ -165,8 +168,10 @@ func (m *messageReader) readDatagram(h header, body []byte) (isConsecutive bool)
 	if m.domain.sequence.isRestart(&m.header, m.now) {
 		m.restartDomain()
 	}
+	m.exporter.datagramCount++
+	m.index, m.isLate = m.exporter.datagramCount, m.domain.sequence.isLate(&m.header)
 	if h.domain.Version == version5 {
-		m.announce(rateScope{Domain: h.domain}, 0, h.rate5, nil)
+		m.announce(rateScope{Domain: h.domain}, 0, h.rate5, nil, refresh{m.domain, m.index})
 		err = m.readRecords(template5, body)
 	} else {
 		err = m.readSets(body)
@@ -186,7 +191,7 @@ func (m *messageReader) readDatagram(h header, body []byte) (isConsecutive bool)
 }
 
 func (m *messageReader) observeSequence() (isConsecutive bool) {
-	isConsecutive, isOverlap := m.domain.sequence.observe(&m.header, m.usage, m.now)
+	isConsecutive, isOverlap := m.domain.sequence.observe(&m.header, m.usage, m.now, m.index)
 	if isOverlap {
 		m.markUnbounded(causeSequenceGap, errors.New("it has used a sequence number twice; give each export process its own observation domain or source ID"))
 	}
@@ -221,7 +226,7 @@ func (m *messageReader) readSets(body []byte) error {
 				m.holdSet(id, nil, content)
 			}
 		case id <= setOptionsIPFIX && id >= setTemplatesIPFIX == isIPFIX:
-			err = m.defineTemplates(m.exporter, m.domain, id, content, m.now)
+			err = m.defineTemplates(m.exporter, m.domain, id, content, m.now, m.refreshTemplate)
 		}
 		if err != nil {
 			return err
@@ -243,6 +248,7 @@ func (m *messageReader) readRecords(t *template, content []byte) error {
 		return fmt.Errorf("a set of %d bytes does not fit template %d", len(content), t.id)
 	}
 	m.lastQuery = rateScope{}
+	m.noteTemplateUse(t)
 	for length := t.splitRecord(&m.record, content); length > 0; length = t.splitRecord(&m.record, content) {
 		if t.content == contentOptions {
 			m.usage.optionsCount++

@@ -250,7 +250,7 @@ func TestGapIsBoundedByKind(t *testing.T) {
 			t.Errorf("kind %s has lost %d packets, expected about %d", test.settings.Kind, m.LostPackets, test.minLoss)
 		}
 		b.send(stream[4])
-		b.assertEpoch("complete", 5*test.rate)
+		b.assertEpoch(unconfirmed, 5*test.rate)
 	}
 }
 
@@ -352,6 +352,10 @@ func TestStateSurvivesARestartOfTheEdge(t *testing.T) {
 	b.send(buildDatagram(10, 950, data))
 	b.assertEpoch("silent_exporter", 0)
 	b.send(buildDatagram(10, 951, data))
+	b.assertEpoch(unconfirmed, 50)
+	b.send(buildDatagram(10, 952, buildSets(10, 256, 0, newFlow(443, 5))))
+	b.assertEpoch(unconfirmed, 50)
+	b.send(buildDatagram(10, 953, buildOptions(300, newField(34, 4, 10)), data))
 	b.assertEpoch("complete", 50)
 
 	// The exporter has restarted while the edge was stopped.

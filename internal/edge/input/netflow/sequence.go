@@ -46,6 +46,8 @@ func (n numbering) locate(sequence uint32, u usage) (start, end uint32) {
 type gap struct {
 	start, end, missingCount uint32
 	startTime, endTime       time.Time
+	// endIndex is that of the datagram that has revealed it.
+	endIndex datagramIndex
 	// isProvisional is set if another numbering explains the gap.
 	isProvisional bool
 }
@@ -104,6 +106,11 @@ func (t *sequenceTracker) isNext(h *header) bool {
 	return t.isNextExact && t.numbering&includesOwn == 0 && h.sequence == t.next[t.numbering] && h.sequence != t.latest.Sequence
 }
 
+// isLate reports whether h, which is no restart, was sent before the latest datagram.
+func (t *sequenceTracker) isLate(h *header) bool {
+	return !t.firstTime.IsZero() && int32(h.sequence-t.latest.Sequence) < 0
+}
+
 // findGap returns the index of the gap that contains the numbers from start up to end, or -1.
 func (t *sequenceTracker) findGap(start, end uint32) int {
 	return slices.IndexFunc(t.gaps, func(g gap) bool {
@@ -113,7 +120,7 @@ func (t *sequenceTracker) findGap(start, end uint32) int {
 
 // observe adds a datagram that is no duplicate and no restart. A partial one is observed again once it is decoded.
 // isOverlap is set if other records have had its numbers.
-func (t *sequenceTracker) observe(h *header, u usage, now time.Time) (isConsecutive, isOverlap bool) {
+func (t *sequenceTracker) observe(h *header, u usage, now time.Time, index datagramIndex) (isConsecutive, isOverlap bool) {
 	if u.isPartial {
 		u = usage{isPartial: true}
 	}
@@ -139,17 +146,17 @@ func (t *sequenceTracker) observe(h *header, u usage, now time.Time) (isConsecut
 	case canCompare && matches != 0:
 		// A loss can look the same, so the gap stands until another pair of datagrams fits only the new numbering.
 		t.deleteRefutedGap(matches)
-		for index := range t.gaps {
-			t.gaps[index].isProvisional = false
+		for gapIndex := range t.gaps {
+			t.gaps[gapIndex].isProvisional = false
 		}
 		if advance > 0 {
-			t.addGap(gap{start, start, uint32(advance), t.latest.Arrival, now, true})
+			t.addGap(gap{start, start, uint32(advance), t.latest.Arrival, now, index, true})
 		}
 		t.previousNumbering, t.numbering = t.numbering, numbering(bits.TrailingZeros8(matches))
 	case advance < 0:
 		return false, true
 	default:
-		t.addGap(gap{t.next[t.numbering], start, uint32(advance), t.latest.Arrival, now, false})
+		t.addGap(gap{t.next[t.numbering], start, uint32(advance), t.latest.Arrival, now, index, false})
 	}
 	t.next, t.isNextExact = next, !u.isPartial
 	t.latest = position{h.sequence, h.exportSeconds, h.uptime, now}

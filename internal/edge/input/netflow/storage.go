@@ -96,7 +96,8 @@ func (r *Receiver) loadExporter(e *exporter, entry storedExporter) {
 		if d := r.findDomain(e, stored.ID); d != nil {
 			d.sequence.latest, d.initMilliseconds, d.storedLiveness = stored.Latest, stored.InitMilliseconds, stored.storedLiveness
 			for _, set := range stored.Templates {
-				_ = r.defineTemplates(e, d, set.ID, set.Content, time.Time{}) // Its sets then await the template.
+				// After an error, its sets await the template.
+				_ = r.defineTemplates(e, d, set.ID, set.Content, time.Time{}, func(_, t *template) { t.refresh = refresh{d, unknownIndex} })
 			}
 		}
 	}

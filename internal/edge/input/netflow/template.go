@@ -141,6 +141,9 @@ type template struct {
 	definition []byte
 	// replacedTime is when it replaced another definition of its ID, or zero.
 	replacedTime time.Time
+	refresh      refresh
+	// useIndex is that of the latest datagram with a set of it.
+	useIndex datagramIndex
 
 	content content
 	// refusal is the cause of contentRefused.
