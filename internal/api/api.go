@@ -13,6 +13,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // Specification is the OpenAPI document.
@@ -29,6 +31,10 @@ const (
 	HistoryTimeout = 30 * time.Second
 	AdminTimeout   = time.Minute
 )
+
+// IsOlderEpoch reports whether epoch has ended too long before now for a working shard to have it merged. A leader
+// keeps its two newest epochs, and just after a boundary it has no summary of the one that has ended.
+func IsOlderEpoch(epoch traffic.Epoch, now time.Time) bool { return epoch < traffic.EpochAt(now)-3 }
 
 // MaxCustomerMapBytes limits the CSV of a customer map as it is sent, compressed or not.
 const MaxCustomerMapBytes = 128 << 20

@@ -2,8 +2,11 @@ package coordinator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,5 +112,48 @@ func TestRangeDoesNotWaitForAShardWithoutAQuorum(t *testing.T) {
 			}
 			return err
 		})
+	})
+}
+
+// startOlderEpoch returns a cluster with a control shard and a shard of three, and a request for an
+// older epoch in which that has 20 packets. The control shard's calls of QueryShard first run beforeCall.
+func startOlderEpoch(t *testing.T, beforeCall func(context.Context)) (*testCluster, query.Request) {
+	c := startCluster(t, 0, 1, 3)
+	edges := c.nodes[0].enroll("fra-1", "ams-1")
+	c.endEpoch(firstEpoch, midEpoch)
+	edges[1].connect(1).submit(edges[1].seal(firstEpoch, 20), accepted)
+	c.endEpoch(firstEpoch+5, midEpoch)
+	c.nodes[0].interceptCalls(peerpb.Coordinator_QueryShard_FullMethodName, beforeCall)
+	return c, query.Request{Epoch: new(firstEpoch), Dimension: traffic.DstPort, Keys: []string{"443"}}
+}
+
+func TestOlderEpochWaitsForABusyShard(t *testing.T) {
+	for delay, expectedCallCount := range map[time.Duration]int32{1500 * time.Millisecond: 1, 3500 * time.Millisecond: 2} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				var callCount atomic.Int32
+				c, request := startOlderEpoch(t, func(ctx context.Context) { callCount.Add(1); wait.Sleep(ctx, delay) })
+				callCount.Store(0)
+				answer := must(c.nodes[0].client.Query(t.Context(), request))
+				if answer.Total != 20 || callCount.Load() != expectedCallCount {
+					t.Errorf("the total is %g after %d calls, with the coverage %+v; expected 20 after %d", answer.Total, callCount.Load(), answer.Coverage, expectedCallCount)
+				}
+			})
+		})
+	}
+}
+
+func TestOlderEpochIsRefusedWhileAShardIsTooBusy(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c, request := startOlderEpoch(t, func(ctx context.Context) { wait.Sleep(ctx, time.Hour) })
+		if answer, err := c.nodes[0].client.Query(t.Context(), request); !errors.Is(err, query.ErrUnavailable) {
+			t.Errorf("Query returned %+v and the error %v, expected %v", answer, err, query.ErrUnavailable)
+		}
+		c.nodes[2].stop()
+		c.nodes[3].stop()
+		answer := must(c.nodes[0].client.Query(t.Context(), request))
+		if !slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason == traffic.ReasonShardUnreachable }) {
+			t.Errorf("without a quorum the coverage is %+v, expected %s", answer.Coverage, traffic.ReasonShardUnreachable)
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,7 +31,9 @@ func (c *Client) QueryParameters(ctx context.Context, parameters url.Values) (*q
 	if len(parameters["key"]) > 0 {
 		path = "/count"
 	}
-	if parameters.Has("start") || parameters.Has("at") {
+	// The timeout also sets when the next coordinator is asked, which would repeat the merge of an older epoch.
+	epoch, err := strconv.ParseInt(parameters.Get("epoch"), 10, 64)
+	if parameters.Has("start") || parameters.Has("at") || err == nil && api.IsOlderEpoch(traffic.Epoch(epoch), time.Now()) {
 		timeout = api.HistoryTimeout
 	}
 	return get[*query.Answer](ctx, c, path, parameters, timeout)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
@@ -192,5 +193,19 @@ func TestStatusPrefersACoordinatorThatKnowsItsMembers(t *testing.T) {
 	}
 	if status, err := newClient(t, client.Config{URLs: urls}).Status(t.Context()); err != nil || status.Name != "b" {
 		t.Errorf("the status is %+v (%v), expected that of b", status, err)
+	}
+}
+
+func TestQueryOfAnOlderEpochWaitsLongerForItsCoordinator(t *testing.T) {
+	var slowCount, otherCount atomic.Int32
+	slowURL := startFaultyServer(t, &slowCount, func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(api.ReadTimeout / 7)
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprint(w, "{}")
+	})
+	c := newClient(t, client.Config{URLs: []string{slowURL, startFaultyServer(t, &otherCount, dropConnection)}})
+	_, err := c.Query(t.Context(), query.Request{Dimension: traffic.Customer, Epoch: new(traffic.EpochAt(time.Now()) - 10)})
+	if err != nil || otherCount.Load() != 0 {
+		t.Errorf("Query returned %v after %d requests to the other coordinator, expected nil after 0", err, otherCount.Load())
 	}
 }

@@ -2,7 +2,6 @@ package epochs
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
@@ -55,24 +54,35 @@ func (c *Cache) reachRevision(ctx context.Context, entry *epochEntry, state *sto
 	if err != nil || entry.Revision() >= minRevision {
 		return err
 	}
-	// A query that merges an epoch costs as much as a thousand others, so it has a class of its own. It waits without a slot, which history may need.
-	if ctx = querybudget.WithClass(ctx, "merges", maxRebuildCount); querybudget.Wait(ctx) != nil {
-		return ctx.Err()
+	// A query that merges an epoch costs as much as a thousand others, so it has a class of its own.
+	ctx = querybudget.WithClass(ctx, "merges", maxRebuildCount)
+	if err := c.acquireRebuildSlot(ctx, func() bool { return entry.Revision() >= minRevision }); err != nil {
+		return err
 	}
-	select {
-	case c.rebuildSlots <- struct{}{}:
-		defer func() { <-c.rebuildSlots }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	defer func() { <-c.rebuildSlots }()
 	defer c.evictEntries()
-	if querybudget.HasDebt(ctx) && entry.Revision() < minRevision {
-		return fmt.Errorf("%w: an epoch is late, so this coordinator limits the merges of other epochs, such as %d", query.ErrUnavailable, epoch)
-	}
 	_, stop := querybudget.Measure(ctx)
 	defer stop()
 	if err = c.updateEntry(entry, state, epoch); err == nil {
 		merge()
 	}
 	return err
+}
+
+// acquireRebuildSlot adds an element to c.rebuildSlots once the class of ctx has no debt, or isMerged reports
+// that another query has paid for the work. It waits for the budget without a slot, which history may need.
+func (c *Cache) acquireRebuildSlot(ctx context.Context, isMerged func() bool) error {
+	for querybudget.Wait(ctx) == nil {
+		select {
+		case c.rebuildSlots <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		// The merge that held the slot can have added debt.
+		if !querybudget.HasDebt(ctx) || isMerged() {
+			return nil
+		}
+		<-c.rebuildSlots
+	}
+	return ctx.Err()
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -68,7 +70,12 @@ func (r *Router) queryEpoch(ctx context.Context, read ownRead, request query.Req
 			return nil, err
 		}
 	}
-	return r.queryShards(ctx, read, epoch, 0, request)
+	answer, err := r.queryShards(ctx, read, epoch, 0, request)
+	// A shard that is down fails before the client's deadline. One that has not is busy, and its merge serves the next attempt.
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && querybudget.IsAttached(ctx) && source != query.SourcePull && r.isOlderEpoch(read.state, epoch) {
+		return nil, fmt.Errorf("%w: a busy shard has not yet merged epoch %d; repeat the query", query.ErrUnavailable, epoch)
+	}
+	return answer, err
 }
 
 // selectSource returns the source of request under the schema of its last epoch.

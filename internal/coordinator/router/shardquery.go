@@ -16,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -75,7 +76,13 @@ func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.Shard
 	case s.isRange:
 		timeout = findRangeTimeout(ctx)
 		options = append(options, peer.HedgeOption{Delay: member.RemoteTimeout})
-	case r.epochs.IsLive(s.read.state, request.Epoch):
+	case r.isOlderEpoch(s.read.state, request.Epoch):
+		// Each member that is asked merges the epoch anew, so every caller starts with the same one, and adds another late.
+		if message.IsBudgeted {
+			timeout = api.HistoryTimeout // The client's own deadline ends the call, and queryEpoch then refuses the query.
+		}
+		options = append(options, r.peers.OrderLeaderFirst(s.number), peer.HedgeOption{Delay: min(timeout/2, member.RemoteTimeout)})
+	default:
 		delay = r.findDelay(s.number)
 		options = append(options, r.peers.OrderByDelay(s.number), peer.HedgeOption{Delay: delay.ChooseTimeout(minHedgeDelay, maxHedgeDelay)})
 	}
@@ -88,6 +95,12 @@ func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.Shard
 		delay.Record(time.Since(start))
 	}
 	return decodeReply(ctx, encoded)
+}
+
+// isOlderEpoch reports whether a read of epoch may have to merge it first. state alone cannot tell, since
+// every epoch is live on a shard without summaries, such as the control shard.
+func (r *Router) isOlderEpoch(state *store.State, epoch traffic.Epoch) bool {
+	return !r.epochs.IsLive(state, epoch) || api.IsOlderEpoch(epoch, r.clock.ReadClock())
 }
 
 // findRangeTimeout returns how long another shard may take to sum a range. It leaves the time for a partial answer.
