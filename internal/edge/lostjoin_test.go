@@ -42,6 +42,24 @@ func TestHostRepeatsALostJoinAndDeliversItsSpool(t *testing.T) {
 	})
 }
 
+// The age dates the join of a host with a wrong clock.
+func TestRepeatedJoinStatesTheAgeOfTheFirstAttempt(t *testing.T) {
+	runHost(t, func(t *testing.T, h *joiningHost) {
+		h.sleepUntil(7)
+		h.loseJoin(time.Hour)
+		h.setAllSilent(false)
+		var join *ingestpb.JoinRequest
+		for ; join.GetLostEdgeId() == 0 && time.Since(h.firstEpoch.Start()) < time.Minute; time.Sleep(100 * time.Millisecond) {
+			h.change(func() { join = h.roster.lastJoin })
+		}
+		start := time.Since(h.firstEpoch.Start()) - time.Duration(join.GetAgeMilliseconds())*time.Millisecond
+		if start < 7*time.Second || start > 7500*time.Millisecond {
+			t.Errorf("the age of the request %v dates the join %s into its epoch, expected 7s", join, start)
+		}
+		testkit.RequireNoError(t, h.stop(false))
+	})
+}
+
 // testrejoin-1
 func TestLeavingHostRepeatsALostJoin(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
