@@ -87,9 +87,11 @@ func waitForBoundary(_ *Scenario, line *Line) (string, error) {
 
 // crashLeader is "crash-leader [shard=N]". It cuts the power of that shard's leader.
 func crashLeader(s *Scenario, line *Line) (string, error) {
-	return s.applyToNodes(line, func(n *testcluster.Node) {
+	for _, n := range s.ListSelectedNodes(line) {
 		if n.IsRunning() && n.ReadMetric("sketchmon_coordinator_leader") == 1 {
 			n.CutPower()
+			break // Its successor is elected meanwhile.
 		}
-	})
+	}
+	return "", nil
 }
