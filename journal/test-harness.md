@@ -83,9 +83,9 @@ Of the seeds 20001 to 21000 of `TestReadsMatchModel`, 13 failed on commit dd2db3
 | 20475 | `changes` omitted a key. | Model: the answer's `max_omitted_difference` bounded it. By the reply, the ranking had missed a cut-off edge, and the counts were from rows. |
 | 20711 | `roster_unconfirmed` began four epochs early. | Model: `recover force --after` drops the backup's time, and a shard without summaries then goes by the first enrollment. |
 | 20769 | A repeated enrollment was expected too early. | Model: the backup preceded the confirmation of an earlier recovery, whose blind span was thus open again. |
-| 20771 | A host that left lacked rows from before a move. | Model: its shard could not reach the previous one within the 5 s of a leave. |
-| 20285 | One edge-epoch of rows was named as missing, 25 s after the last fault. | Open, and it repeats. Probably the epoch before a move: its shard was unreachable for over 60 deferrals, after which an edge retries every 10 minutes. |
-| 20957 | A host whose clock was an hour ahead was named as missing one epoch before its join. | Open. It did not repeat. |
+| 20771 | A host that left lacked rows from before a move. | Product, though first excused in the model: see [the rows of a move](bugs/rows-of-a-move.md). |
+| 20285 | One edge-epoch of rows was named as missing, 25 s after the last fault. | Product: the same entry. |
+| 20957 | A host whose clock was an hour ahead was named as missing one epoch before its join. | Product. After an earlier recovery, a leader that had yet to copy the join reported it as lost. The needless repetition stated its age from the start of its epoch, which lowered the date. It needs a race of 100 ms, so one rerun passed. The edge now states the exact age, unless it has restarted since. |
 
 My first guess for 20483 was that `Deliver` returned at a deferral without using its 5 s. That bug was real and is fixed, but the seed still failed.
 

@@ -501,11 +501,13 @@ func (x *SubmitRequest) GetIsUrgent() bool {
 
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The minutes with an epoch whose summary the shard lacks so far. All else is stored, or never will be.
+	// The minutes with an epoch whose summary the shard lacks so far. What neither list has is stored, or never will be.
 	DeferredMinutes []int64    `protobuf:"varint,1,rep,packed,name=deferred_minutes,json=deferredMinutes,proto3" json:"deferred_minutes,omitempty"`
 	Receipts        []*Receipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The minutes with an epoch of another shard that has not replied.
+	UnansweredMinutes []int64 `protobuf:"varint,3,rep,packed,name=unanswered_minutes,json=unansweredMinutes,proto3" json:"unanswered_minutes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -548,6 +550,13 @@ func (x *SubmitResponse) GetDeferredMinutes() []int64 {
 func (x *SubmitResponse) GetReceipts() []*Receipt {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetUnansweredMinutes() []int64 {
+	if x != nil {
+		return x.UnansweredMinutes
 	}
 	return nil
 }
@@ -1345,10 +1354,11 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\"]\n" +
 	"\rSubmitRequest\x12/\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x17.sketchmon.row.v1.BlockR\x06blocks\x12\x1b\n" +
-	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\"r\n" +
+	"\tis_urgent\x18\x02 \x01(\bR\bisUrgent\"\xa1\x01\n" +
 	"\x0eSubmitResponse\x12)\n" +
 	"\x10deferred_minutes\x18\x01 \x03(\x03R\x0fdeferredMinutes\x125\n" +
-	"\breceipts\x18\x02 \x03(\v2\x19.sketchmon.row.v1.ReceiptR\breceipts\"<\n" +
+	"\breceipts\x18\x02 \x03(\v2\x19.sketchmon.row.v1.ReceiptR\breceipts\x12-\n" +
+	"\x12unanswered_minutes\x18\x03 \x03(\x03R\x11unansweredMinutes\"<\n" +
 	"\fTableRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tdirection\x18\x02 \x01(\rR\tdirection\"\xd0\x01\n" +

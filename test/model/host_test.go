@@ -40,8 +40,6 @@ type host struct {
 	// mayLackEnd is set from a restore, which may have lost the host's removal or leave, until the operator has checked that.
 	mayLackEnd                             bool
 	isRemoved, isRotated, isStartCorrected bool
-	// isShutDownInFault is set if a shard that has owned the host was down or cut off at its shutdown.
-	isShutDownInFault bool
 	// isEndCorrected is set by a removal as of an earlier time.
 	isEndCorrected bool
 	// wasRefused is set if the host began with an expired token or a taken name. mayBeRefused is set if

@@ -97,7 +97,6 @@ func (w *world) shutDownHost() bool {
 // shutDown does not wait for the leave, which may fail.
 func (w *world) shutDown(h *host) {
 	h.endTraffic(true)
-	h.isShutDownInFault = !w.areConnected(w.listOwnersOfHost(h), 0)
 	w.recordStep("shut %s down, with a running edge: %t", h.Name, h.IsRunning())
 	if h.IsRunning() {
 		h.Interrupt()

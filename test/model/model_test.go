@@ -137,10 +137,6 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	// An edge sends a minute's rows an epoch after its last summary, and they are stored within another epoch.
 	if minuteEnd := epoch - epoch%minuteEpochCount + minuteEpochCount; s.isFromRows {
 		e.isDue = e.isDue && minuteEnd <= h.deliveredEpoch && h.startedAt.Before(epoch.Start()) && (hasSamples || h.hasLeft && h.deliveredEpoch == h.lastEpoch)
-		// An edge that leaves waits only 5 s for its rows, and its own shard may not reach the one that had the epoch before a move.
-		if region := h.findAssignment(epoch).region; h.isShutDownInFault && m.findRegionShard(region, epoch) != m.findRegionShard(region, h.lastEpoch) {
-			e.isDue = false
-		}
 	}
 	return e
 }

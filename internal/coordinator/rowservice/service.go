@@ -22,6 +22,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/rowpb"
 )
 
@@ -39,8 +40,10 @@ type Service struct {
 	epochs  *epochs.Service
 	metrics metrics
 	queue   queue
-	// invalidLog limits the log records of invalid blocks.
-	invalidLog rate.Sometimes
+	// invalidLog and hintLog limit the log records of invalid blocks, and of hints that were not stored.
+	invalidLog, hintLog rate.Sometimes
+	// hintMutex is held during each write of the hints.
+	hintMutex wait.Mutex
 	// plans is nil unless this coordinator leads.
 	plans atomic.Pointer[rowpb.Plans]
 	// servedTables has the last table that an edge has fetched, by direction. An ID identifies its levels, so none is ever stale.
@@ -92,6 +95,7 @@ func NewService(dependencies Dependencies, shardEpochs *epochs.Service, register
 		limits:     dependencies.Limits,
 		epochs:     shardEpochs,
 		invalidLog: rate.Sometimes{Interval: time.Second},
+		hintLog:    rate.Sometimes{Interval: time.Second},
 		queue:      queue{signal: make(chan struct{}, 1)},
 		metrics: metrics{
 			receivedBytes: newCounter("bytes_total", "Payload bytes of the sample rows that edges have sent."),
@@ -111,6 +115,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer workers.Wait()
 	workers.Go(func() { s.runPlanner(ctx) })
 	workers.Go(func() { s.runExpiry(ctx) })
+	workers.Go(func() { s.runHandoff(ctx) })
 	s.runWriter(ctx)
 }
 

@@ -26,6 +26,8 @@ const (
 	callOverheadBytes = 120
 	// forwardTimeout exceeds the wait for another shard's next segment.
 	forwardTimeout = 30 * time.Second
+	// urgentForwardTimeout leaves the time to store a hint before an edge that leaves gives up.
+	urgentForwardTimeout = 2 * time.Second
 )
 
 // submission is the blocks of one call that have epochs of this shard.
@@ -80,6 +82,24 @@ func (q *queue) finish(taken []*submission) {
 // Submit returns once the shards that own the epochs of edge's blocks have decided on each. After an error, the edge repeats the call.
 func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
 	s.metrics.receivedBytes.Add(float64(proto.Size(request)))
+	response, err := s.routeBlocks(ctx, edge, request)
+	if err != nil || !request.GetIsUrgent() || len(response.UnansweredMinutes) == 0 {
+		return response, err
+	}
+	// The edge will not be there to repeat the call.
+	hint := &peerpb.ForwardedRows{Edge: uint32(edge), Blocks: slices.DeleteFunc(slices.Clone(request.GetBlocks()), func(block *rowpb.Block) bool {
+		return !slices.Contains(response.UnansweredMinutes, block.GetMinute())
+	})}
+	if err := s.storeHint(ctx, hint); err != nil {
+		s.hintLog.Do(func() { s.logger.Warn("store sample rows for an unreachable shard", "edge", edge, "error", err) })
+	} else {
+		response.UnansweredMinutes = nil
+	}
+	return response, nil
+}
+
+// routeBlocks gives each shard its epochs of the blocks of request.
+func (s *Service) routeBlocks(ctx context.Context, edge traffic.EdgeID, request *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
 	// The catalog precedes each decision, so no earlier activation than a receipt's has made one.
 	current := s.store.State().Catalog
 	parts := map[int]*peerpb.ForwardedRows{}
@@ -105,6 +125,10 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 	}
 	owners := slices.Sorted(maps.Keys(parts))
 	replies := make([]*rowpb.SubmitResponse, len(owners))
+	timeout := forwardTimeout
+	if request.GetIsUrgent() {
+		timeout = urgentForwardTimeout
+	}
 	var forwards sync.WaitGroup
 	for index, owner := range owners {
 		if owner == s.shard {
@@ -112,11 +136,11 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 		}
 		forwards.Go(func() {
 			var err error
-			// A shard that is down defers its own minutes, and delays no other's.
-			if replies[index], err = s.peers.ReadShardWithin(owner, forwardTimeout).SubmitRows(ctx, parts[owner]); err != nil {
+			// A shard that is down delays only its own minutes.
+			if replies[index], err = s.peers.ReadShardWithin(owner, timeout).SubmitRows(ctx, parts[owner]); err != nil {
 				replies[index] = &rowpb.SubmitResponse{}
 				for _, block := range parts[owner].GetBlocks() {
-					replies[index].DeferredMinutes = append(replies[index].DeferredMinutes, block.GetMinute())
+					replies[index].UnansweredMinutes = append(replies[index].UnansweredMinutes, block.GetMinute())
 				}
 			}
 		})
@@ -131,6 +155,7 @@ func (s *Service) Submit(ctx context.Context, edge traffic.EdgeID, request *rowp
 	response := &rowpb.SubmitResponse{}
 	for index, owner := range owners {
 		response.DeferredMinutes = append(response.DeferredMinutes, replies[index].GetDeferredMinutes()...)
+		response.UnansweredMinutes = append(response.UnansweredMinutes, replies[index].GetUnansweredMinutes()...)
 		response.Receipts = append(response.Receipts, &rowpb.Receipt{
 			Shard: uint32(owner), Generation: current.Recoveries().FindActivation(owner).Generation, Epoch: int64(traffic.EpochAt(s.clock.ReadClock())),
 		})

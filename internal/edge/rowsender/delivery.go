@@ -103,11 +103,14 @@ func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _
 	if err != nil {
 		return true, err
 	}
-	s.isDeferred = len(response.GetDeferredMinutes()) > 0
+	s.isDeferred = len(response.GetDeferredMinutes())+len(response.GetUnansweredMinutes()) > 0
 	for minute, size := range sizes {
-		if len(response.GetReceipts()) == 0 || slices.Contains(response.GetDeferredMinutes(), int64(minute)) {
+		switch {
+		case slices.Contains(response.GetUnansweredMinutes(), int64(minute)):
+			s.spool.postponeBriefly(minute, time.Now())
+		case len(response.GetReceipts()) == 0 || slices.Contains(response.GetDeferredMinutes(), int64(minute)):
 			s.spool.postpone(minute, time.Now())
-		} else {
+		default:
 			s.reportSpoolError(s.spool.acknowledge(minute, size, response.GetReceipts()))
 		}
 	}

@@ -247,3 +247,12 @@ func (s *spool) postpone(minute traffic.Epoch, now time.Time) {
 		}
 	}
 }
+
+// postponeBriefly makes minute wait for the next epoch, and counts no deferral: its shard has not replied.
+func (s *spool) postponeBriefly(minute traffic.Epoch, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if m := s.minutes[minute]; m != nil {
+		m.retryAt = now.Add(promptDelay)
+	}
+}
