@@ -57,15 +57,20 @@ The first idea relied on gaps alone, which is not enough for IPFIX: its numbers 
 
 A lost datagram shows at the next one. The seal did not wait for that unless the silence could hold a whole datagram and four records more, although one flow record can be most of an epoch. It now waits for the next datagram of each domain that has sent in the epoch: up to 1.2 s for flows, and for packets only if the domain is busy enough to be overdue by 2 s. On real processes, with a datagram every 0.8 s and the last of an epoch dropped, that epoch is now missing with `sequence_gap`. The cost is freshness: an edge with a quiet domain of flows reports up to 1.2 s later, and the default epoch waits for it.
 
-The rest cannot be fixed at the edge. Until a quiet domain's next datagram, or the next options record, the edge has received exactly the same bytes as from a healthy exporter.
+The rest has two parts. Until a quiet domain's next datagram, or the next options record, the edge has received exactly the same bytes as from a healthy exporter. Whatever answers in that time must give both the same answer, so it is either wrong for one or partial for both. That part is in the fault model. After the evidence, the edge knows which earlier epochs it concerns, and a first version still left them complete, because a summary is written once.
 
-| Option | Why not |
+| Option | Result |
 | --- | --- |
 | Mark every epoch that nothing has confirmed | With options every 60 s, that is at least five epochs of six, for every healthy router. `partial` would mean nothing. |
 | Hold the summary until the evidence | The wait is the exporter's refresh interval, by default up to 30 minutes. An epoch waits 3 s. |
-| Amend earlier summaries | A summary is written once, and history, bills and alerts have consumed it. |
+| Send a second summary, which withdraws the first as a conflict | It discards acknowledged counts of all the edge's exporters, and reports a duplicate credential. |
+| State in the later summary how far back it reaches | That is as durable as a summary, but every query would have to read the coverage from its end to the present. |
+| An uncertain span of the catalog, as after a recovery | It marks whole regions as `roster_unconfirmed`, and names neither the edge nor the cause. |
+| **Amendments:** the catalog has a set of epochs for each edge | Chosen. `coverage.Decide` adds them to every answer, whatever its source, so no stored table changes. |
 
-So the later epoch takes the whole correction, and any range that includes it has valid bounds or is partial. sFlow has the same limit for what only its counter samples reveal.
+The edge stores its amendments for a day, sends a change at most every 30 s, and repeats them every 10 minutes in case a recovery has lost them. The catalog keeps 256 spans for an edge, and beyond that joins the closest, which only marks more. A gap that is known at the seal needs none, so a busy domain on a lossy link causes no change of the catalog.
+
+A change reaches back at most an hour, the lifetime of an announcement. Without that limit, a router with `default_rate: 1` on which sampling is switched on would make its whole past partial for good. The epoch of the evidence still takes the whole correction of the bounds. sFlow has no amendments for what only its counter samples reveal.
 
 ## Faults that a review of the decoder found
 

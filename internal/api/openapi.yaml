@@ -984,11 +984,11 @@ components:
     Unit: {type: string, enum: [packets/s, bit/s]}
     Reason:
       type: string
-      description: "`counted_loss`, `clock_unverified`, `delay_exceeded` and `template_unconfirmed` mark a degraded edge. Every other reason marks a missing one."
+      description: "`counted_loss`, `clock_unverified`, `delay_exceeded`, `template_unconfirmed` and `late_evidence` mark a degraded edge. Every other reason marks a missing one."
       enum: [no_summary, started_mid_epoch, paused, dead_input, egress_drops, clock_offset, clock_step, clock_unverified, unknown_sampling_rate,
         identity_conflict, configuration_mismatch, shard_unreachable, shard_refused, not_retained, not_recorded, direction_not_counted, counted_loss,
         pull_unsupported, pull_unreachable, pull_timeout, pull_limited, pull_mismatch, samples_not_retained, field_not_observed,
-        no_template, sequence_gap, silent_exporter, unsupported_records, delay_exceeded, template_unconfirmed, wrong_layer]
+        no_template, sequence_gap, silent_exporter, unsupported_records, delay_exceeded, template_unconfirmed, late_evidence, wrong_layer]
     Problem:
       description: An RFC 9457 problem document.
       type: object

@@ -130,6 +130,8 @@ type Catalog struct {
 	lostJoins []LostJoins
 	// replacedMaps is replaced rather than modified.
 	replacedMaps []ReplacedMap
+	// amendments is replaced rather than modified.
+	amendments Amendments
 	// relays ascends by name. relayVersions has the last change of each name, also a removed one. Both are replaced rather than modified.
 	relays        []Relay
 	relayVersions map[string]uint64

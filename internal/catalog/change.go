@@ -80,6 +80,9 @@ type Change struct {
 	AddedRelays   []Relay  `json:"added_relays,omitempty"`
 	RemovedRelays []string `json:"removed_relays,omitempty"`
 
+	// Amendments add to those of their edges at once. They need feature version 4.
+	Amendments Amendments `json:"amendments,omitempty"`
+
 	Contract   *contract.Contract `json:"contract,omitempty"`
 	Schema     *Schema            `json:"schema,omitempty"`
 	AlertRules *AlertRules        `json:"alert_rules,omitempty"`
@@ -131,7 +134,7 @@ func (c Change) IsBranchBefore(version uint64) bool {
 func (c Change) IsEmpty() bool {
 	return c.Audit == nil && len(c.APITokens) == 0 && c.Fencing == nil && c.AlertRules == nil && len(c.AddedRelays)+len(c.RemovedRelays) == 0 &&
 		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
-		len(c.Shards)+len(c.JoinTokens)+len(c.Labels) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
+		len(c.Shards)+len(c.JoinTokens)+len(c.Labels)+len(c.Amendments) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
 		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
 }
 
@@ -189,6 +192,7 @@ func (c *Catalog) Apply(change Change) error {
 	c.applyJoinTokens(change)
 	c.applyRelays(change)
 	c.applyLabels(change)
+	c.applyAmendments(change)
 	if len(change.RedatedEdges) > 0 {
 		c.redateEdges(change)
 	}

@@ -50,6 +50,7 @@ type checkpointSettings struct {
 	LabelVersion                                             uint64                       `json:",omitempty"`
 	Relays                                                   []Relay                      `json:",omitempty"`
 	RelayVersions                                            map[string]uint64            `json:",omitempty"`
+	Amendments                                               Amendments                   `json:",omitempty"`
 	Announcement                                             Announcement
 	PrunedEpoch                                              traffic.Epoch
 }
@@ -95,7 +96,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		NextEdgeID: c.nextEdgeID, UnconfirmedEpoch: c.unconfirmedEpoch, Shards: c.shards, Contracts: c.contracts, Schemas: c.schemas,
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
 		EdgeFences: c.edgeFences, AlertRules: c.alertRules, Labels: c.labels.Values(), LabelVersion: c.labelVersion, LabelEpochs: c.labelEpochs,
-		Relays: c.relays, RelayVersions: c.relayVersions,
+		Relays: c.relays, RelayVersions: c.relayVersions, Amendments: c.amendments,
 		APITokens:    c.ListAPITokens(),
 		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, Recoveries: c.recoveries, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
@@ -152,7 +153,7 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 	for index := range c.schemas {
 		c.schemas[index].Value.FirstEpoch = c.schemas[index].FirstEpoch
 	}
-	c.relays, c.relayVersions = settings.Relays, settings.RelayVersions
+	c.relays, c.relayVersions, c.amendments = settings.Relays, settings.RelayVersions, settings.Amendments
 	c.recoveries, c.lostJoins, c.replacedMaps = settings.Recoveries, settings.LostJoins, settings.ReplacedMaps
 	c.editLog, c.edgeFences, c.alertRules = editLog{baseVersion: c.version}, settings.EdgeFences, settings.AlertRules
 	c.nextEdgeID, c.unconfirmedEpoch, c.recoveryVersion = settings.NextEdgeID, settings.UnconfirmedEpoch, settings.RecoveryVersion

@@ -48,6 +48,7 @@ func newFullCatalog(tb testing.TB, joinCount traffic.EdgeID) *Catalog {
 	apply(Change{Fencing: &Fencing{Set: []EdgeFence{{Edge: 1, EndEpoch: 2}}}, AlertRules: &AlertRules{Version: 1, Config: []byte("{}")}})
 	apply(Change{Labels: []LabelSet{{LabelTarget{Region: "fra"}, traffic.Labels{"tier": "core"}}}})
 	apply(Change{AddedRelays: []Relay{{Name: "fra-a", Region: "fra", Address: "fra-a:7703", TokenHash: []byte{1}, PublicKey: []byte{2}}}})
+	apply(Change{Amendments: Amendments{1: {{First: 2, End: 3}}}})
 	apply(Change{APITokens: []APIToken{{Name: "grafana", TokenHash: []byte{0xfd}, CreatedAt: time.Unix(1e9, 0).UTC()}}})
 	// A move resets the list of recent edits, which a checkpoint omits.
 	apply(Change{Moves: []Move{{Region: "ams", To: 1, FirstEpoch: epoch + 1, Number: 2}}})

@@ -17,6 +17,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 		FeatureVersion:   c.featureVersion,
 		AlertRules:       c.alertRules,
 		AddedRelays:      c.relays,
+		Amendments:       c.amendments.prune(epoch),
 		Labels:           c.listSnapshotLabels(),
 		APITokens:        c.ListAPITokens(),
 		NextEdgeID:       c.nextEdgeID,
@@ -52,6 +53,7 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 	c.lostJoins = slices.DeleteFunc(slices.Clone(c.lostJoins), func(lost LostJoins) bool { return lost.EndEpoch <= horizon })
 	c.replacedMaps = slices.DeleteFunc(slices.Clone(c.replacedMaps), func(replaced ReplacedMap) bool { return replaced.EndEpoch <= horizon })
 	c.recoveries = c.recoveries.prune(horizon)
+	c.amendments = c.amendments.prune(horizon)
 	c.contracts = c.contracts.prune(horizon)
 	c.schemas = c.schemas.prune(horizon)
 }
@@ -60,7 +62,7 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 func (c *Catalog) PrunedEpoch() traffic.Epoch { return c.prunedEpoch }
 
 // BoundFirstEnd returns an epoch such that a snapshot or Prune at any earlier one deletes nothing that the counts or the
-// coverage of a range depend on: no record of an edge, no schema whose map has dropped a customer, and no mark of a recovery.
+// coverage of a range depend on: no record of an edge, no schema whose map has dropped a customer, no amendment, and no mark of a recovery.
 func (c *Catalog) BoundFirstEnd() traffic.Epoch {
 	end := noEndEpoch
 	for edge := range c.scanUnarchived() {
@@ -86,6 +88,9 @@ func (c *Catalog) BoundFirstEnd() traffic.Epoch {
 	}
 	for _, span := range c.recoveries.BlindSpans {
 		end = min(end, span.EndEpoch)
+	}
+	for _, spans := range c.amendments {
+		end = min(end, spans[0].End)
 	}
 	for _, lost := range c.lostJoins {
 		if len(lost.Regions) > 0 {

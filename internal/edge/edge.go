@@ -62,6 +62,8 @@ type Config struct {
 	LoadWatcher meter.LoadWatcher
 	// Exporters, unless nil, are those that the inputs expect.
 	Exporters ExporterRoster
+	// Amender, unless nil, has the epochs that the inputs have amended.
+	Amender AmendingInput
 	// Join, unless nil, replaces Credential.
 	Join *JoinConfig
 	// OnReady, unless nil, is called once: when the inputs count, or after 5 s if the edge has yet to join.
@@ -225,6 +227,9 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	workers.Go(func() { e.storePlans(workerContext) })
 	if e.Exporters != nil {
 		workers.Go(func() { e.syncExporters(workerContext) })
+	}
+	if e.Amender != nil {
+		workers.Go(func() { e.sendAmendments(workerContext) })
 	}
 	workers.Go(func() { e.declareLabels(workerContext) })
 	workers.Go(e.storeClocks)

@@ -65,9 +65,11 @@ const (
 	ReasonDelayExceeded Reason = "delay_exceeded"
 	// ReasonTemplateUnconfirmed states that records were decoded by a template or a rate that a lost datagram may have replaced. No bound allows for that.
 	ReasonTemplateUnconfirmed Reason = "template_unconfirmed"
+	// ReasonLateEvidence states that the edge has learned after the seal that its counts may be wrong. No bound allows for that.
+	ReasonLateEvidence Reason = "late_evidence"
 )
 
 // IsDegradation reports whether an edge that has r in a single epoch is counted.
 func (r Reason) IsDegradation() bool {
-	return r == ReasonCountedLoss || r == ReasonClockUnverified || r == ReasonDelayExceeded || r == ReasonTemplateUnconfirmed
+	return r == ReasonCountedLoss || r == ReasonClockUnverified || r == ReasonDelayExceeded || r == ReasonTemplateUnconfirmed || r == ReasonLateEvidence
 }

@@ -1711,6 +1711,139 @@ func (*DeclareLabelsResponse) Descriptor() ([]byte, []int) {
 	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{21}
 }
 
+// EpochSpan is the epochs from first up to end.
+type EpochSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochSpan) Reset() {
+	*x = EpochSpan{}
+	mi := &file_ingestpb_ingest_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochSpan) ProtoMessage() {}
+
+func (x *EpochSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_ingestpb_ingest_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochSpan.ProtoReflect.Descriptor instead.
+func (*EpochSpan) Descriptor() ([]byte, []int) {
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *EpochSpan) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *EpochSpan) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+type AmendEpochsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*EpochSpan           `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendEpochsRequest) Reset() {
+	*x = AmendEpochsRequest{}
+	mi := &file_ingestpb_ingest_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendEpochsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendEpochsRequest) ProtoMessage() {}
+
+func (x *AmendEpochsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ingestpb_ingest_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendEpochsRequest.ProtoReflect.Descriptor instead.
+func (*AmendEpochsRequest) Descriptor() ([]byte, []int) {
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AmendEpochsRequest) GetSpans() []*EpochSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type AmendEpochsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendEpochsResponse) Reset() {
+	*x = AmendEpochsResponse{}
+	mi := &file_ingestpb_ingest_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendEpochsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendEpochsResponse) ProtoMessage() {}
+
+func (x *AmendEpochsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ingestpb_ingest_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendEpochsResponse.ProtoReflect.Descriptor instead.
+func (*AmendEpochsResponse) Descriptor() ([]byte, []int) {
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{24}
+}
+
 type LookUpAddressesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1719,7 +1852,7 @@ type LookUpAddressesRequest struct {
 
 func (x *LookUpAddressesRequest) Reset() {
 	*x = LookUpAddressesRequest{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[22]
+	mi := &file_ingestpb_ingest_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1864,7 @@ func (x *LookUpAddressesRequest) String() string {
 func (*LookUpAddressesRequest) ProtoMessage() {}
 
 func (x *LookUpAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[22]
+	mi := &file_ingestpb_ingest_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1877,7 @@ func (x *LookUpAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpAddressesRequest.ProtoReflect.Descriptor instead.
 func (*LookUpAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{22}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{25}
 }
 
 type LookUpAddressesResponse struct {
@@ -1756,7 +1889,7 @@ type LookUpAddressesResponse struct {
 
 func (x *LookUpAddressesResponse) Reset() {
 	*x = LookUpAddressesResponse{}
-	mi := &file_ingestpb_ingest_proto_msgTypes[23]
+	mi := &file_ingestpb_ingest_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1901,7 @@ func (x *LookUpAddressesResponse) String() string {
 func (*LookUpAddressesResponse) ProtoMessage() {}
 
 func (x *LookUpAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ingestpb_ingest_proto_msgTypes[23]
+	mi := &file_ingestpb_ingest_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1914,7 @@ func (x *LookUpAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpAddressesResponse.ProtoReflect.Descriptor instead.
 func (*LookUpAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{23}
+	return file_ingestpb_ingest_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookUpAddressesResponse) GetCoordinatorAddresses() []string {
@@ -1960,17 +2093,24 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x17\n" +
-	"\x15DeclareLabelsResponse\"\x18\n" +
+	"\x15DeclareLabelsResponse\"3\n" +
+	"\tEpochSpan\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"J\n" +
+	"\x12AmendEpochsRequest\x124\n" +
+	"\x05spans\x18\x01 \x03(\v2\x1e.sketchmon.ingest.v1.EpochSpanR\x05spans\"\x15\n" +
+	"\x13AmendEpochsResponse\"\x18\n" +
 	"\x16LookUpAddressesRequest\"N\n" +
 	"\x17LookUpAddressesResponse\x123\n" +
-	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\x99\a\n" +
+	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses2\xfb\a\n" +
 	"\x06Ingest\x12W\n" +
 	"\x06Report\x12 .sketchmon.ingest.v1.EdgeMessage\x1a'.sketchmon.ingest.v1.CoordinatorMessage(\x010\x01\x12q\n" +
 	"\x10FetchCustomerMap\x12,.sketchmon.ingest.v1.FetchCustomerMapRequest\x1a-.sketchmon.ingest.v1.FetchCustomerMapResponse0\x01\x12K\n" +
 	"\x04Join\x12 .sketchmon.ingest.v1.JoinRequest\x1a!.sketchmon.ingest.v1.JoinResponse\x12N\n" +
 	"\x05Leave\x12!.sketchmon.ingest.v1.LeaveRequest\x1a\".sketchmon.ingest.v1.LeaveResponse\x12f\n" +
 	"\rSyncExporters\x12).sketchmon.ingest.v1.SyncExportersRequest\x1a*.sketchmon.ingest.v1.SyncExportersResponse\x12f\n" +
-	"\rDeclareLabels\x12).sketchmon.ingest.v1.DeclareLabelsRequest\x1a*.sketchmon.ingest.v1.DeclareLabelsResponse\x12l\n" +
+	"\rDeclareLabels\x12).sketchmon.ingest.v1.DeclareLabelsRequest\x1a*.sketchmon.ingest.v1.DeclareLabelsResponse\x12`\n" +
+	"\vAmendEpochs\x12'.sketchmon.ingest.v1.AmendEpochsRequest\x1a(.sketchmon.ingest.v1.AmendEpochsResponse\x12l\n" +
 	"\x0fLookUpAddresses\x12+.sketchmon.ingest.v1.LookUpAddressesRequest\x1a,.sketchmon.ingest.v1.LookUpAddressesResponse\x12M\n" +
 	"\x05Relay\x12\x1f.sketchmon.ingest.v1.RelayBatch\x1a\x1f.sketchmon.ingest.v1.RelayBatch(\x010\x01\x12O\n" +
 	"\n" +
@@ -1990,7 +2130,7 @@ func file_ingestpb_ingest_proto_rawDescGZIP() []byte {
 }
 
 var file_ingestpb_ingest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ingestpb_ingest_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ingestpb_ingest_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ingestpb_ingest_proto_goTypes = []any{
 	(Acknowledgement_Outcome)(0),     // 0: sketchmon.ingest.v1.Acknowledgement.Outcome
 	(*EdgeMessage)(nil),              // 1: sketchmon.ingest.v1.EdgeMessage
@@ -2015,72 +2155,78 @@ var file_ingestpb_ingest_proto_goTypes = []any{
 	(*SyncExportersResponse)(nil),    // 20: sketchmon.ingest.v1.SyncExportersResponse
 	(*DeclareLabelsRequest)(nil),     // 21: sketchmon.ingest.v1.DeclareLabelsRequest
 	(*DeclareLabelsResponse)(nil),    // 22: sketchmon.ingest.v1.DeclareLabelsResponse
-	(*LookUpAddressesRequest)(nil),   // 23: sketchmon.ingest.v1.LookUpAddressesRequest
-	(*LookUpAddressesResponse)(nil),  // 24: sketchmon.ingest.v1.LookUpAddressesResponse
-	nil,                              // 25: sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntry
-	(*querypb.PullReply)(nil),        // 26: sketchmon.query.v1.PullReply
-	(*querypb.StandingReport)(nil),   // 27: sketchmon.query.v1.StandingReport
-	(*RelayedCall)(nil),              // 28: sketchmon.ingest.v1.RelayedCall
-	(*querypb.PullRequest)(nil),      // 29: sketchmon.query.v1.PullRequest
-	(*querypb.StandingQueries)(nil),  // 30: sketchmon.query.v1.StandingQueries
-	(*RelayList)(nil),                // 31: sketchmon.ingest.v1.RelayList
-	(*rowpb.Plans)(nil),              // 32: sketchmon.row.v1.Plans
-	(*RelayBatch)(nil),               // 33: sketchmon.ingest.v1.RelayBatch
-	(*rowpb.SubmitRequest)(nil),      // 34: sketchmon.row.v1.SubmitRequest
-	(*rowpb.TableRequest)(nil),       // 35: sketchmon.row.v1.TableRequest
-	(*rowpb.SubmitResponse)(nil),     // 36: sketchmon.row.v1.SubmitResponse
-	(*rowpb.Table)(nil),              // 37: sketchmon.row.v1.Table
+	(*EpochSpan)(nil),                // 23: sketchmon.ingest.v1.EpochSpan
+	(*AmendEpochsRequest)(nil),       // 24: sketchmon.ingest.v1.AmendEpochsRequest
+	(*AmendEpochsResponse)(nil),      // 25: sketchmon.ingest.v1.AmendEpochsResponse
+	(*LookUpAddressesRequest)(nil),   // 26: sketchmon.ingest.v1.LookUpAddressesRequest
+	(*LookUpAddressesResponse)(nil),  // 27: sketchmon.ingest.v1.LookUpAddressesResponse
+	nil,                              // 28: sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntry
+	(*querypb.PullReply)(nil),        // 29: sketchmon.query.v1.PullReply
+	(*querypb.StandingReport)(nil),   // 30: sketchmon.query.v1.StandingReport
+	(*RelayedCall)(nil),              // 31: sketchmon.ingest.v1.RelayedCall
+	(*querypb.PullRequest)(nil),      // 32: sketchmon.query.v1.PullRequest
+	(*querypb.StandingQueries)(nil),  // 33: sketchmon.query.v1.StandingQueries
+	(*RelayList)(nil),                // 34: sketchmon.ingest.v1.RelayList
+	(*rowpb.Plans)(nil),              // 35: sketchmon.row.v1.Plans
+	(*RelayBatch)(nil),               // 36: sketchmon.ingest.v1.RelayBatch
+	(*rowpb.SubmitRequest)(nil),      // 37: sketchmon.row.v1.SubmitRequest
+	(*rowpb.TableRequest)(nil),       // 38: sketchmon.row.v1.TableRequest
+	(*rowpb.SubmitResponse)(nil),     // 39: sketchmon.row.v1.SubmitResponse
+	(*rowpb.Table)(nil),              // 40: sketchmon.row.v1.Table
 }
 var file_ingestpb_ingest_proto_depIdxs = []int32{
 	3,  // 0: sketchmon.ingest.v1.EdgeMessage.hint:type_name -> sketchmon.ingest.v1.LoadHint
 	3,  // 1: sketchmon.ingest.v1.EdgeMessage.egress_hint:type_name -> sketchmon.ingest.v1.LoadHint
-	26, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
-	26, // 3: sketchmon.ingest.v1.EdgeMessage.pull_replies:type_name -> sketchmon.query.v1.PullReply
-	27, // 4: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
+	29, // 2: sketchmon.ingest.v1.EdgeMessage.pull_reply:type_name -> sketchmon.query.v1.PullReply
+	29, // 3: sketchmon.ingest.v1.EdgeMessage.pull_replies:type_name -> sketchmon.query.v1.PullReply
+	30, // 4: sketchmon.ingest.v1.EdgeMessage.standing_reports:type_name -> sketchmon.query.v1.StandingReport
 	2,  // 5: sketchmon.ingest.v1.EdgeMessage.peak_loads:type_name -> sketchmon.ingest.v1.PeakLoad
-	28, // 6: sketchmon.ingest.v1.EdgeMessage.call:type_name -> sketchmon.ingest.v1.RelayedCall
+	31, // 6: sketchmon.ingest.v1.EdgeMessage.call:type_name -> sketchmon.ingest.v1.RelayedCall
 	7,  // 7: sketchmon.ingest.v1.CoordinatorMessage.leadership:type_name -> sketchmon.ingest.v1.Leadership
 	8,  // 8: sketchmon.ingest.v1.CoordinatorMessage.acknowledgements:type_name -> sketchmon.ingest.v1.Acknowledgement
 	9,  // 9: sketchmon.ingest.v1.CoordinatorMessage.configuration:type_name -> sketchmon.ingest.v1.Configuration
 	11, // 10: sketchmon.ingest.v1.CoordinatorMessage.clock_reply:type_name -> sketchmon.ingest.v1.ClockReply
-	29, // 11: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
+	32, // 11: sketchmon.ingest.v1.CoordinatorMessage.pulls:type_name -> sketchmon.query.v1.PullRequest
 	5,  // 12: sketchmon.ingest.v1.CoordinatorMessage.stored_summary:type_name -> sketchmon.ingest.v1.StoredSummary
-	30, // 13: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
-	31, // 14: sketchmon.ingest.v1.CoordinatorMessage.relays:type_name -> sketchmon.ingest.v1.RelayList
-	28, // 15: sketchmon.ingest.v1.CoordinatorMessage.call_replies:type_name -> sketchmon.ingest.v1.RelayedCall
-	32, // 16: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
+	33, // 13: sketchmon.ingest.v1.CoordinatorMessage.standing_queries:type_name -> sketchmon.query.v1.StandingQueries
+	34, // 14: sketchmon.ingest.v1.CoordinatorMessage.relays:type_name -> sketchmon.ingest.v1.RelayList
+	31, // 15: sketchmon.ingest.v1.CoordinatorMessage.call_replies:type_name -> sketchmon.ingest.v1.RelayedCall
+	35, // 16: sketchmon.ingest.v1.CoordinatorMessage.row_plans:type_name -> sketchmon.row.v1.Plans
 	6,  // 17: sketchmon.ingest.v1.StoredSummary.activation:type_name -> sketchmon.ingest.v1.Activation
 	0,  // 18: sketchmon.ingest.v1.Acknowledgement.outcome:type_name -> sketchmon.ingest.v1.Acknowledgement.Outcome
 	6,  // 19: sketchmon.ingest.v1.Acknowledgement.activation:type_name -> sketchmon.ingest.v1.Activation
 	10, // 20: sketchmon.ingest.v1.Configuration.schemas:type_name -> sketchmon.ingest.v1.Schema
 	6,  // 21: sketchmon.ingest.v1.Configuration.activations:type_name -> sketchmon.ingest.v1.Activation
 	15, // 22: sketchmon.ingest.v1.JoinRequest.loads:type_name -> sketchmon.ingest.v1.EpochLoad
-	25, // 23: sketchmon.ingest.v1.DeclareLabelsRequest.labels:type_name -> sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntry
-	1,  // 24: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
-	12, // 25: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
-	14, // 26: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
-	17, // 27: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
-	19, // 28: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
-	21, // 29: sketchmon.ingest.v1.Ingest.DeclareLabels:input_type -> sketchmon.ingest.v1.DeclareLabelsRequest
-	23, // 30: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
-	33, // 31: sketchmon.ingest.v1.Ingest.Relay:input_type -> sketchmon.ingest.v1.RelayBatch
-	34, // 32: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
-	35, // 33: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
-	4,  // 34: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
-	13, // 35: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
-	16, // 36: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
-	18, // 37: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
-	20, // 38: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
-	22, // 39: sketchmon.ingest.v1.Ingest.DeclareLabels:output_type -> sketchmon.ingest.v1.DeclareLabelsResponse
-	24, // 40: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
-	33, // 41: sketchmon.ingest.v1.Ingest.Relay:output_type -> sketchmon.ingest.v1.RelayBatch
-	36, // 42: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	37, // 43: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
-	34, // [34:44] is the sub-list for method output_type
-	24, // [24:34] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	28, // 23: sketchmon.ingest.v1.DeclareLabelsRequest.labels:type_name -> sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntry
+	23, // 24: sketchmon.ingest.v1.AmendEpochsRequest.spans:type_name -> sketchmon.ingest.v1.EpochSpan
+	1,  // 25: sketchmon.ingest.v1.Ingest.Report:input_type -> sketchmon.ingest.v1.EdgeMessage
+	12, // 26: sketchmon.ingest.v1.Ingest.FetchCustomerMap:input_type -> sketchmon.ingest.v1.FetchCustomerMapRequest
+	14, // 27: sketchmon.ingest.v1.Ingest.Join:input_type -> sketchmon.ingest.v1.JoinRequest
+	17, // 28: sketchmon.ingest.v1.Ingest.Leave:input_type -> sketchmon.ingest.v1.LeaveRequest
+	19, // 29: sketchmon.ingest.v1.Ingest.SyncExporters:input_type -> sketchmon.ingest.v1.SyncExportersRequest
+	21, // 30: sketchmon.ingest.v1.Ingest.DeclareLabels:input_type -> sketchmon.ingest.v1.DeclareLabelsRequest
+	24, // 31: sketchmon.ingest.v1.Ingest.AmendEpochs:input_type -> sketchmon.ingest.v1.AmendEpochsRequest
+	26, // 32: sketchmon.ingest.v1.Ingest.LookUpAddresses:input_type -> sketchmon.ingest.v1.LookUpAddressesRequest
+	36, // 33: sketchmon.ingest.v1.Ingest.Relay:input_type -> sketchmon.ingest.v1.RelayBatch
+	37, // 34: sketchmon.ingest.v1.Ingest.SubmitRows:input_type -> sketchmon.row.v1.SubmitRequest
+	38, // 35: sketchmon.ingest.v1.Ingest.FetchRowTable:input_type -> sketchmon.row.v1.TableRequest
+	4,  // 36: sketchmon.ingest.v1.Ingest.Report:output_type -> sketchmon.ingest.v1.CoordinatorMessage
+	13, // 37: sketchmon.ingest.v1.Ingest.FetchCustomerMap:output_type -> sketchmon.ingest.v1.FetchCustomerMapResponse
+	16, // 38: sketchmon.ingest.v1.Ingest.Join:output_type -> sketchmon.ingest.v1.JoinResponse
+	18, // 39: sketchmon.ingest.v1.Ingest.Leave:output_type -> sketchmon.ingest.v1.LeaveResponse
+	20, // 40: sketchmon.ingest.v1.Ingest.SyncExporters:output_type -> sketchmon.ingest.v1.SyncExportersResponse
+	22, // 41: sketchmon.ingest.v1.Ingest.DeclareLabels:output_type -> sketchmon.ingest.v1.DeclareLabelsResponse
+	25, // 42: sketchmon.ingest.v1.Ingest.AmendEpochs:output_type -> sketchmon.ingest.v1.AmendEpochsResponse
+	27, // 43: sketchmon.ingest.v1.Ingest.LookUpAddresses:output_type -> sketchmon.ingest.v1.LookUpAddressesResponse
+	36, // 44: sketchmon.ingest.v1.Ingest.Relay:output_type -> sketchmon.ingest.v1.RelayBatch
+	39, // 45: sketchmon.ingest.v1.Ingest.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	40, // 46: sketchmon.ingest.v1.Ingest.FetchRowTable:output_type -> sketchmon.row.v1.Table
+	36, // [36:47] is the sub-list for method output_type
+	25, // [25:36] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ingestpb_ingest_proto_init() }
@@ -2098,7 +2244,7 @@ func file_ingestpb_ingest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ingestpb_ingest_proto_rawDesc), len(file_ingestpb_ingest_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Ingest_Leave_FullMethodName            = "/sketchmon.ingest.v1.Ingest/Leave"
 	Ingest_SyncExporters_FullMethodName    = "/sketchmon.ingest.v1.Ingest/SyncExporters"
 	Ingest_DeclareLabels_FullMethodName    = "/sketchmon.ingest.v1.Ingest/DeclareLabels"
+	Ingest_AmendEpochs_FullMethodName      = "/sketchmon.ingest.v1.Ingest/AmendEpochs"
 	Ingest_LookUpAddresses_FullMethodName  = "/sketchmon.ingest.v1.Ingest/LookUpAddresses"
 	Ingest_Relay_FullMethodName            = "/sketchmon.ingest.v1.Ingest/Relay"
 	Ingest_SubmitRows_FullMethodName       = "/sketchmon.ingest.v1.Ingest/SubmitRows"
@@ -56,6 +57,8 @@ type IngestClient interface {
 	SyncExporters(ctx context.Context, in *SyncExportersRequest, opts ...grpc.CallOption) (*SyncExportersResponse, error)
 	// DeclareLabels replaces the labels that the edge's configuration has in the catalog. Any coordinator serves it.
 	DeclareLabels(ctx context.Context, in *DeclareLabelsRequest, opts ...grpc.CallOption) (*DeclareLabelsResponse, error)
+	// AmendEpochs has the catalog mark epochs whose summaries the edge has found afterwards to be possibly wrong. Any coordinator serves it.
+	AmendEpochs(ctx context.Context, in *AmendEpochsRequest, opts ...grpc.CallOption) (*AmendEpochsResponse, error)
 	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
 	LookUpAddresses(ctx context.Context, in *LookUpAddressesRequest, opts ...grpc.CallOption) (*LookUpAddressesResponse, error)
 	// Relay carries the calls of Report of one region's edges. It and FetchCustomerMap take a relay's
@@ -147,6 +150,16 @@ func (c *ingestClient) DeclareLabels(ctx context.Context, in *DeclareLabelsReque
 	return out, nil
 }
 
+func (c *ingestClient) AmendEpochs(ctx context.Context, in *AmendEpochsRequest, opts ...grpc.CallOption) (*AmendEpochsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AmendEpochsResponse)
+	err := c.cc.Invoke(ctx, Ingest_AmendEpochs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ingestClient) LookUpAddresses(ctx context.Context, in *LookUpAddressesRequest, opts ...grpc.CallOption) (*LookUpAddressesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LookUpAddressesResponse)
@@ -214,6 +227,8 @@ type IngestServer interface {
 	SyncExporters(context.Context, *SyncExportersRequest) (*SyncExportersResponse, error)
 	// DeclareLabels replaces the labels that the edge's configuration has in the catalog. Any coordinator serves it.
 	DeclareLabels(context.Context, *DeclareLabelsRequest) (*DeclareLabelsResponse, error)
+	// AmendEpochs has the catalog mark epochs whose summaries the edge has found afterwards to be possibly wrong. Any coordinator serves it.
+	AmendEpochs(context.Context, *AmendEpochsRequest) (*AmendEpochsResponse, error)
 	// LookUpAddresses returns the ingest addresses of the edge's shard. A coordinator of any shard serves it.
 	LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error)
 	// Relay carries the calls of Report of one region's edges. It and FetchCustomerMap take a relay's
@@ -250,6 +265,9 @@ func (UnimplementedIngestServer) SyncExporters(context.Context, *SyncExportersRe
 }
 func (UnimplementedIngestServer) DeclareLabels(context.Context, *DeclareLabelsRequest) (*DeclareLabelsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareLabels not implemented")
+}
+func (UnimplementedIngestServer) AmendEpochs(context.Context, *AmendEpochsRequest) (*AmendEpochsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AmendEpochs not implemented")
 }
 func (UnimplementedIngestServer) LookUpAddresses(context.Context, *LookUpAddressesRequest) (*LookUpAddressesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookUpAddresses not implemented")
@@ -374,6 +392,24 @@ func _Ingest_DeclareLabels_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ingest_AmendEpochs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AmendEpochsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IngestServer).AmendEpochs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ingest_AmendEpochs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IngestServer).AmendEpochs(ctx, req.(*AmendEpochsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ingest_LookUpAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LookUpAddressesRequest)
 	if err := dec(in); err != nil {
@@ -457,6 +493,10 @@ var Ingest_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeclareLabels",
 			Handler:    _Ingest_DeclareLabels_Handler,
+		},
+		{
+			MethodName: "AmendEpochs",
+			Handler:    _Ingest_AmendEpochs_Handler,
 		},
 		{
 			MethodName: "LookUpAddresses",

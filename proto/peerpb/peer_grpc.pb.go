@@ -54,6 +54,7 @@ const (
 	Coordinator_CommitDepartures_FullMethodName          = "/sketchmon.peer.v2.Coordinator/CommitDepartures"
 	Coordinator_CommitDelayedEnds_FullMethodName         = "/sketchmon.peer.v2.Coordinator/CommitDelayedEnds"
 	Coordinator_CommitLabels_FullMethodName              = "/sketchmon.peer.v2.Coordinator/CommitLabels"
+	Coordinator_CommitAmendment_FullMethodName           = "/sketchmon.peer.v2.Coordinator/CommitAmendment"
 	Coordinator_CommitMove_FullMethodName                = "/sketchmon.peer.v2.Coordinator/CommitMove"
 	Coordinator_CommitContract_FullMethodName            = "/sketchmon.peer.v2.Coordinator/CommitContract"
 	Coordinator_CommitCustomers_FullMethodName           = "/sketchmon.peer.v2.Coordinator/CommitCustomers"
@@ -156,6 +157,8 @@ type CoordinatorClient interface {
 	CommitDelayedEnds(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitLabels merges each set into the labels of its target, and returns those. It needs feature version 4.
 	CommitLabels(ctx context.Context, in *LabelSets, opts ...grpc.CallOption) (*LabelSets, error)
+	// CommitAmendment adds to the amendments of an edge. It needs feature version 4.
+	CommitAmendment(ctx context.Context, in *Amendment, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitMove takes an api.RegionMove, and returns []api.Region.
 	CommitMove(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error)
 	// CommitContract takes a contract.Contract, and returns its first epoch.
@@ -553,6 +556,16 @@ func (c *coordinatorClient) CommitLabels(ctx context.Context, in *LabelSets, opt
 	return out, nil
 }
 
+func (c *coordinatorClient) CommitAmendment(ctx context.Context, in *Amendment, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Coordinator_CommitAmendment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) CommitMove(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*JSON, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JSON)
@@ -914,6 +927,8 @@ type CoordinatorServer interface {
 	CommitDelayedEnds(context.Context, *JSON) (*emptypb.Empty, error)
 	// CommitLabels merges each set into the labels of its target, and returns those. It needs feature version 4.
 	CommitLabels(context.Context, *LabelSets) (*LabelSets, error)
+	// CommitAmendment adds to the amendments of an edge. It needs feature version 4.
+	CommitAmendment(context.Context, *Amendment) (*emptypb.Empty, error)
 	// CommitMove takes an api.RegionMove, and returns []api.Region.
 	CommitMove(context.Context, *ChangeRequest) (*JSON, error)
 	// CommitContract takes a contract.Contract, and returns its first epoch.
@@ -1079,6 +1094,9 @@ func (UnimplementedCoordinatorServer) CommitDelayedEnds(context.Context, *JSON) 
 }
 func (UnimplementedCoordinatorServer) CommitLabels(context.Context, *LabelSets) (*LabelSets, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitLabels not implemented")
+}
+func (UnimplementedCoordinatorServer) CommitAmendment(context.Context, *Amendment) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitAmendment not implemented")
 }
 func (UnimplementedCoordinatorServer) CommitMove(context.Context, *ChangeRequest) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitMove not implemented")
@@ -1782,6 +1800,24 @@ func _Coordinator_CommitLabels_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_CommitAmendment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Amendment)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CommitAmendment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CommitAmendment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CommitAmendment(ctx, req.(*Amendment))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_CommitMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeRequest)
 	if err := dec(in); err != nil {
@@ -2442,6 +2478,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CommitLabels",
 			Handler:    _Coordinator_CommitLabels_Handler,
+		},
+		{
+			MethodName: "CommitAmendment",
+			Handler:    _Coordinator_CommitAmendment_Handler,
 		},
 		{
 			MethodName: "CommitMove",

@@ -176,6 +176,35 @@ func (c *fixture) testRateChange(t *testing.T) {
 	}), l.checkEpoch("", nil))
 }
 
+// testQuietExporter loses a datagram, and sends the next one only after that epoch has been answered.
+func (c *fixture) testQuietExporter(t *testing.T) {
+	const name = "quiet"
+	address := net.JoinHostPort(loopback.GetProcessHost(), "12061")
+	config := fmt.Sprintf("netflow: {listen: %q, exporters: [{address: 127.0.0.0/8, sampled_direction: ingress, %s}]}", address, flowSettings)
+	startProcess(t, c.newEdgeProcess(t, name, "--config", testkit.WriteFile(t, "edge.yaml", config)), syscall.SIGKILL)
+	connection, err := net.Dial("udp", address)
+	testkit.RequireNoError(t, err)
+	defer connection.Close()
+	record := inputtest.NewFlowRecord("192.0.2.1", "192.0.2.2", 443, 5, 500)
+	send := func(sequence uint32) {
+		_, err := connection.Write(inputtest.FlowHeader{Version: 9, Sequence: sequence}.BuildDatagram(record.BuildTemplateSet(9, 256, 0), inputtest.BuildDataSet(256, record)))
+		testkit.RequireNoError(t, err)
+	}
+	epoch := max(c.customerEpoch, traffic.EpochAt(time.Now().Add(8*time.Second))+1)
+	time.Sleep(time.Until(epoch.Start().Add(time.Second)))
+	send(1)
+	request := query.Request{Dimension: traffic.DstPort}
+	if answer := c.waitForAnswer(t, name, epoch, request); answer.Partial || answer.Total != 5 {
+		t.Fatalf("before the evidence, the total is %g with the coverage %+v, expected a complete 5", answer.Total, answer.Coverage)
+	}
+	send(3)
+	time.Sleep(time.Until(traffic.EpochAt(time.Now()).End().Add(8 * time.Second)))
+	answer := c.waitForAnswer(t, name, epoch, request)
+	if gaps := answer.Coverage.Degraded; !answer.Partial || answer.Total != 5 || len(gaps) != 1 || gaps[0].Reason != traffic.ReasonLateEvidence {
+		t.Errorf("after the evidence, the total is %g with the coverage %+v, expected 5 with late_evidence", answer.Total, answer.Coverage)
+	}
+}
+
 func TestRealExporterReachesCluster(t *testing.T) {
 	testkit.SkipUnlessSlowTier(t, "takes five epochs")
 	runConcurrently(t, map[string]func(*testing.T){
@@ -187,6 +216,7 @@ func TestRealExporterReachesCluster(t *testing.T) {
 				"bounded loss":   c.testLostFlows("bounded", 12057, ", max_packet_rate: 20000, fixed_templates: true", traffic.ReasonCountedLoss),
 				"lost template":  c.testLostFlows("template", 12060, ", max_packet_rate: 20000", traffic.ReasonTemplateUnconfirmed),
 				"unbounded loss": c.testLostFlows("unbounded", 12058, "", traffic.ReasonSequenceGap),
+				"quiet exporter": c.testQuietExporter,
 				"rate change":    c.testRateChange,
 			})
 		},

@@ -26,6 +26,7 @@ func (s *Server) listRelayedMethods() map[string]relayedMethod {
 	return map[string]relayedMethod{
 		ingestpb.Ingest_SyncExporters_FullMethodName: newRelayedMethod(s.syncExporters, maxExportersBytes),
 		ingestpb.Ingest_DeclareLabels_FullMethodName: newRelayedMethod(s.declareLabels, maxLabelsBytes),
+		ingestpb.Ingest_AmendEpochs_FullMethodName:   newRelayedMethod(s.amendEpochs, maxAmendmentBytes),
 		ingestpb.Ingest_SubmitRows_FullMethodName:    newRelayedMethod(s.submitRows, maxRowsBytes),
 		ingestpb.Ingest_FetchRowTable_FullMethodName: newRelayedMethod(s.fetchRowTable, 1<<10),
 	}

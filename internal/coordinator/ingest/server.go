@@ -149,6 +149,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ingestpb.Ingest_Join_FullMethodName:             edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.Join)),
 		ingestpb.Ingest_Leave_FullMethodName:            edgerpc.NewUnaryMethod(refuseOnCopy(s.config.Log, s.Leave)),
 		ingestpb.Ingest_DeclareLabels_FullMethodName:    s.newAuthenticatedMethod(edgerpc.NewUnaryMethod(s.declareLabels), maxLabelsBytes),
+		ingestpb.Ingest_AmendEpochs_FullMethodName:      s.newAuthenticatedMethod(edgerpc.NewUnaryMethod(s.amendEpochs), maxAmendmentBytes),
 		ingestpb.Ingest_SyncExporters_FullMethodName:    s.newAuthenticatedMethod(edgerpc.NewUnaryMethod(s.syncExporters), maxExportersBytes),
 		ingestpb.Ingest_SubmitRows_FullMethodName:       s.newAuthenticatedMethod(edgerpc.NewUnaryMethod(s.submitRows), maxRowsBytes),
 		ingestpb.Ingest_FetchRowTable_FullMethodName:    edgerpc.NewUnaryMethod(s.fetchRowTable),

@@ -150,7 +150,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 			return r.isEdgeEnrolled(state.Catalog, request.Layer, request.Edge, history.NewRange(last, int(last-first)+1))
 		}
 	}
-	engine.Catalog.IsUnconfirmed = uncertainSpans.Affects(subject)
+	engine.Catalog.IsUnconfirmed, engine.Catalog.Amendments = uncertainSpans.Affects(subject), state.Catalog.Amendments()
 	engine.IsRegionUnconfirmed = func(region string) bool {
 		part := subject
 		part.Region = region

@@ -61,10 +61,11 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	var gaps []*rowpb.Gap
 	hasEdges := false
 	for _, number := range state.Catalog.ListLayerShards(request.Layer) {
-		if len(r.epochs.LoadRangeRoster(state.Catalog, number, exported).ListEdges(r.bindSelector(state, &shardRequest).Scope)) == 0 {
+		edges := r.epochs.LoadRangeRoster(state.Catalog, number, exported).ListEdges(r.bindSelector(state, &shardRequest).Scope)
+		if len(edges) == 0 {
 			continue
 		}
-		hasEdges = true
+		hasEdges, gaps = true, append(gaps, listAmendedGaps(state.Catalog, edges, exported)...)
 		for first := exported.First; first <= exported.Last; {
 			shardRequest.EpochCount = int(exported.Last-first) + 1
 			page, err := r.readExportPage(ctx, state, number, &shardRequest)

@@ -101,6 +101,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	}
 	defer startReloader(ctx, reloads, config, input, logger)()
 	edgeConfig.Exporters, _ = input.(edge.ExporterRoster)
+	edgeConfig.Amender, _ = input.(edge.AmendingInput)
 	inputs := []meter.Input{input.SelectDirection(traffic.Ingress), input.SelectDirection(traffic.Egress)}
 	if config.Pcap.Path == "" {
 		if !hasRelay {

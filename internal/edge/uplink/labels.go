@@ -9,14 +9,20 @@ import (
 
 // DeclareLabels replaces the labels that the edge's configuration has in the catalog. Without a leader it sends nothing.
 func (u *Uplink) DeclareLabels(ctx context.Context, labels traffic.Labels) (isSent bool, _ error) {
-	u.mutex.Lock()
-	l := u.leader
-	if l == nil {
-		u.mutex.Unlock()
+	client := u.findLeaderClient()
+	if client == nil {
 		return false, nil
 	}
-	connection := l.connection
-	u.mutex.Unlock()
-	_, err := ingestpb.NewIngestClient(connection).DeclareLabels(u.addCredential(ctx), &ingestpb.DeclareLabelsRequest{Labels: labels})
+	_, err := client.DeclareLabels(u.addCredential(ctx), &ingestpb.DeclareLabelsRequest{Labels: labels})
 	return true, err
+}
+
+// findLeaderClient returns nil without a leader.
+func (u *Uplink) findLeaderClient() ingestpb.IngestClient {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.leader == nil {
+		return nil
+	}
+	return ingestpb.NewIngestClient(u.leader.connection)
 }

@@ -134,6 +134,7 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 			unknownLoadCount += counted.EdgeEpochCount - coveredEdgeEpochCount
 		}
 	}
+	c.Degraded = facts.appendAmendedGaps(c.Degraded, shards, options.IsRange)
 	if options.AbridgesGaps {
 		c.Missing, c.UnlistedMissing = abridgeGaps(c.Missing, c.UnlistedMissing)
 		c.Degraded, c.UnlistedDegraded = abridgeGaps(c.Degraded, c.UnlistedDegraded)

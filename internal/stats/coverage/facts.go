@@ -22,6 +22,8 @@ type Facts struct {
 type Catalog struct {
 	// IsUnconfirmed is set if the catalog may lack a change that applies to the answer's epochs.
 	IsUnconfirmed bool
+	// Amendments has, for each edge, the epochs in which it is degraded with traffic.ReasonLateEvidence.
+	Amendments map[traffic.EdgeID]traffic.EpochSpans
 	// FindName, if set, returns the name of an edge that a shard covers and its Expected lacks.
 	FindName func(traffic.EdgeID) string
 	// CustomerMaps and UnmappedCustomers are as in Coverage.

@@ -119,10 +119,10 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 	case counted.packetCount == 0:
 		return outcomeLost
 	case isAssumed:
-		e.assumed.add(counted)
+		e.assumed.add(counted, m.now)
 	case source != nil:
 		source.unconfirmed.add(counted)
-		source.noteBorrowing(m.lastQuery, counted)
+		source.noteBorrowing(m.lastQuery, counted, m.now)
 		// The exporter's cache can hold packets from before a change, and a held record can precede it.
 		if source.HighRate != 0 && m.now.Sub(source.ChangeTime) < e.config.MaxDelay {
 			m.addRateDoubt(counted, rate, source.LowRate)

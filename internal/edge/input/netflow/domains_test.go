@@ -100,18 +100,3 @@ func TestEpochAwaitsTheDatagramThatRevealsTheLossOfItsLast(t *testing.T) {
 		b.assertEpoch(expectedState, 200*uint64(settings.DefaultRate))
 	}
 }
-
-// A summary is written once, and cannot wait for a quiet domain. See journal/netflow.md.
-func TestKnownBugGapOfAQuietDomainMarksOnlyTheLaterEpoch(t *testing.T) {
-	b, cards := newBench(t, flows), lineCards{}
-	b.send(cards.buildDatagram(1))
-	cards.buildDatagram(1) // It is lost.
-	b.receiver.Flush(&b.recorder)
-	measurement := b.recorder.Measure()
-	if err := b.receiver.Finish(&measurement, firstEpoch.End().Add(telemetry.ConfirmationTimeout)); err != nil {
-		t.Fatalf("the epoch of the lost datagram is marked by %v; remove the known issue", err)
-	}
-	b.startEpoch(firstEpoch + 1)
-	b.send(cards.buildDatagram(1))
-	b.assertEpoch("sequence_gap", 0)
-}

@@ -43,7 +43,7 @@ type exporter struct {
 	domains map[domainID]*domain
 	rates   rateTable
 	// assumed has been counted at config.DefaultRate since the last new announcement.
-	assumed counters
+	assumed guessedCounters
 	// interfaceNames is indexed by ifIndex, and recentNames by its remainder.
 	recentNames    [64]interfaceName
 	interfaceNames map[uint32]interfaceName
@@ -108,7 +108,7 @@ func (r *Receiver) reconfigure(config Config) {
 			continue
 		}
 		if settings.DefaultRate != e.config.DefaultRate {
-			e.assumed = counters{}
+			e.assumed = guessedCounters{}
 		}
 		if !slices.Equal(settings.Interfaces, e.config.Interfaces) || settings.SampledDirection != e.config.SampledDirection {
 			e.hasSelectedRecord, e.hasSkippedRecord = false, false

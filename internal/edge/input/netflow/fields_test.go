@@ -83,8 +83,7 @@ func TestOwnAnnouncementCorrectsABorrowedRate(t *testing.T) {
 	}
 }
 
-// Until the announcement, the datagrams are those of an exporter that has kept its rate. See journal/netflow.md.
-func TestKnownBugChangeOfRateMarksOnlyTheEpochOfItsAnnouncement(t *testing.T) {
+func TestChangeOfRateWidensItsEpochAndAmendsTheEarlierOne(t *testing.T) {
 	b, data := newBench(t, flows), buildSets(10, 256, 0, newFlow(443, 100))
 	b.send(buildDatagram(10, 0, buildOptions(300, newField(34, 4, 10))))
 	b.send(buildDatagram(10, 1, data)) // The rate has become 40.
@@ -93,4 +92,5 @@ func TestKnownBugChangeOfRateMarksOnlyTheEpochOfItsAnnouncement(t *testing.T) {
 	if m := b.assertEpoch("degraded by rate_change", 0); m.LostPackets < 3000 {
 		t.Errorf("%d packets are lost, expected the 3000 that the earlier epoch lacks", m.LostPackets)
 	}
+	b.assertAmendments(0, 1)
 }

@@ -20,6 +20,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	maps.DeleteFunc(r.epochs, func(epoch traffic.Epoch, _ *epochState) bool {
 		return epoch <= measurement.Epoch || epoch > measurement.Epoch+telemetry.RecentEpochCount
 	})
+	r.amendments.spans = r.amendments.spans.Prune(measurement.Epoch - amendmentLifetime)
 	measurement.MaxDelaySeconds = uint8(r.config.FindMaxDelay() / time.Second)
 	if err := r.loadError; err != nil {
 		telemetry.MarkMissing(measurement, traffic.ReasonDeadInput)
@@ -41,6 +42,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 				e.checkReadiness(state, rate)
 				r.checkDomains(e, state, measurement.Epoch, now, rate)
 			}
+			r.amendGaps(e, measurement.Epoch)
 			e.checkRefreshes(state, measurement.Epoch.End())
 			e.addDatagramLoss(state, measurement.Epoch, rate)
 		}

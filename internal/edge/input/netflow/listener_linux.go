@@ -19,7 +19,7 @@ func Open(config Config, logger *slog.Logger, registerer prometheus.Registerer) 
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	hasWriter := false
+	hasWriter, shared := false, new(amendments)
 	l, err := telemetry.NewListener(telemetry.ListenerConfig{
 		Protocol: "NetFlow", Address: config.Listen, Directions: config.Direction, MaxPacketBytes: cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes),
 		// To sample a flow record would add the square of its size to the variance.
@@ -27,7 +27,7 @@ func Open(config Config, logger *slog.Logger, registerer prometheus.Registerer) 
 		Logger:           logger, Registerer: registerer,
 	}, func(direction traffic.Direction, registerer prometheus.Registerer) *Receiver {
 		r := newReceiver(config, direction, registerer)
-		r.isReadOnly, hasWriter = hasWriter, true
+		r.amendments, r.isReadOnly, hasWriter = shared, hasWriter, true
 		r.loadState()
 		return r
 	})
@@ -51,6 +51,13 @@ func (l *Listener) Reconfigure(config Config) error {
 		r.reconfigure(config)
 		return nil
 	})
+}
+
+// ListAmendments implements edge.AmendingInput.
+func (l *Listener) ListAmendments() traffic.EpochSpans {
+	l.Mutex.Lock()
+	defer l.Mutex.Unlock()
+	return l.Receiver.amendments.spans
 }
 
 // ExportExporters implements edge.ExporterRoster.

@@ -55,7 +55,7 @@ type announcement struct {
 	unconfirmed counters
 	// borrowedByOthers has been counted at Rate in other domains, and borrowedByOwn in its own for records that nothing
 	// ties to it. A new announcement can show that they have another rate.
-	borrowedByOthers, borrowedByOwn counters
+	borrowedByOthers, borrowedByOwn guessedCounters
 }
 
 // isSpecificTo reports whether s names the template or the interface of query.
@@ -64,11 +64,11 @@ func (s rateScope) isSpecificTo(query rateScope) bool {
 }
 
 // noteBorrowing adds what has been counted at a.Rate for a record with the scope query.
-func (a *announcement) noteBorrowing(query rateScope, counted counters) {
+func (a *announcement) noteBorrowing(query rateScope, counted counters, now time.Time) {
 	if a.Scope.Domain != query.Domain {
-		a.borrowedByOthers.add(counted)
+		a.borrowedByOthers.add(counted, now)
 	} else if query.Sampler == 0 && !a.Scope.isSpecificTo(query) {
-		a.borrowedByOwn.add(counted)
+		a.borrowedByOwn.add(counted, now)
 	}
 }
 
@@ -80,14 +80,33 @@ func (m *messageReader) doubtBorrowedRates(scope rateScope, rate uint32) {
 			borrowed = &a.borrowedByOthers
 		}
 		if a.Rate != rate && (a.Scope.Domain == scope.Domain || a.Scope.Sampler == scope.Sampler) {
-			m.addRateDoubt(*borrowed, a.Rate, rate)
-			*borrowed = counters{}
+			m.doubtGuess(borrowed, a.Rate, rate)
 		}
 	}
 }
 
 // counters are packets and their bytes, before scaling.
 type counters struct{ packetCount, byteCount uint64 }
+
+// guessedCounters have been counted since firstTime at a rate that was not announced for them.
+type guessedCounters struct {
+	counters
+	firstTime time.Time
+}
+
+func (g *guessedCounters) add(counted counters, now time.Time) {
+	if g.counters.add(counted); g.firstTime.IsZero() {
+		g.firstTime = now
+	}
+}
+
+// doubtGuess accounts for the announcement of announcedRate, which may apply to what was counted at guessedRate. It resets guessed.
+func (m *messageReader) doubtGuess(guessed *guessedCounters, guessedRate, announcedRate uint32) {
+	if m.addRateDoubt(guessed.counters, guessedRate, announcedRate); guessed.packetCount > 0 && guessedRate != announcedRate {
+		m.amendSince(guessed.firstTime)
+	}
+	*guessed = guessedCounters{}
+}
 
 type rateLookup struct {
 	found *announcement
@@ -167,15 +186,17 @@ func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate u
 		m.doubtBorrowedRates(scope, rate)
 		index, m.isStateChanged = len(table.announcements), true
 		table.replace(append(table.announcements, &announcement{Scope: scope, OptionsTemplate: optionsTemplate, Rate: rate, Refusal: cause}))
-		m.addRateDoubt(e.assumed, e.config.DefaultRate, rate)
-		e.assumed = counters{}
+		m.doubtGuess(&e.assumed, e.config.DefaultRate, rate)
 	}
 	a := table.announcements[index]
 	if m.now.Before(a.Time) && m.isFlushing {
 		return
 	}
 	if a.Rate != rate || a.Refusal != cause {
-		m.addRateDoubt(a.unconfirmed, a.Rate, rate)
+		// A NetFlow 5 header is never late, and a.unconfirmed lacks what an earlier run has counted.
+		if m.addRateDoubt(a.unconfirmed, a.Rate, rate); a.Rate != 0 && scope.Domain.Version != version5 && e.config.OverrideRate == 0 {
+			m.amendSince(a.Time)
+		}
 		if a.LowRate == 0 || m.now.Sub(a.ChangeTime) > e.config.MaxDelay {
 			a.LowRate, a.HighRate = maxRate, 0
 		}

@@ -30,7 +30,8 @@ type Receiver struct {
 	stateBytes int
 	digests    telemetry.DigestHistory
 	// epochs holds those that are not finished.
-	epochs map[traffic.Epoch]*epochState
+	epochs     map[traffic.Epoch]*epochState
+	amendments *amendments
 	storage
 
 	reader  messageReader
@@ -42,7 +43,7 @@ func newReceiver(config Config, direction traffic.Direction, registerer promethe
 	config.MaxPacketBytes = cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes)
 	r := &Receiver{
 		config: config, direction: direction, metrics: newMetrics(registerer),
-		exporters: map[netip.Addr]*exporter{}, epochs: map[traffic.Epoch]*epochState{},
+		exporters: map[netip.Addr]*exporter{}, epochs: map[traffic.Epoch]*epochState{}, amendments: new(amendments),
 	}
 	r.reconfigure(config)
 	return r

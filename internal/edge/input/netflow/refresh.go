@@ -56,10 +56,11 @@ func (m *messageReader) refreshTemplate(previous, t *template) {
 	// An IPFIX message of templates takes no sequence number, so an earlier copy of this one can be lost without a gap.
 	if isRedefinition && previous.useIndex > previous.refresh.index && (m.isLate || m.header.domain.Version == versionIPFIX) {
 		m.doubtTemplate(t)
+		m.amendSince(previous.refreshTime)
 	}
 	switch {
 	case !m.isLate || previous == nil:
-		t.refresh = refresh{m.domain, m.index}
+		t.refresh, t.refreshTime = refresh{m.domain, m.index}, m.now
 	case isRedefinition: // Either definition may be the newer one.
 		t.refresh = refresh{m.domain, unknownIndex}
 	}

@@ -50,6 +50,8 @@ type gap struct {
 	endIndex datagramIndex
 	// isProvisional is set if another numbering explains the gap.
 	isProvisional bool
+	// isAmended is set once the epochs that were finished before it showed have been amended.
+	isAmended bool
 }
 
 // position is the header of a domain's latest datagram.
@@ -150,13 +152,13 @@ func (t *sequenceTracker) observe(h *header, u usage, now time.Time, index datag
 			t.gaps[gapIndex].isProvisional = false
 		}
 		if advance > 0 {
-			t.addGap(gap{start, start, uint32(advance), t.latest.Arrival, now, index, true})
+			t.addGap(gap{start, start, uint32(advance), t.latest.Arrival, now, index, true, false})
 		}
 		t.previousNumbering, t.numbering = t.numbering, numbering(bits.TrailingZeros8(matches))
 	case advance < 0:
 		return false, true
 	default:
-		t.addGap(gap{t.next[t.numbering], start, uint32(advance), t.latest.Arrival, now, index, false})
+		t.addGap(gap{t.next[t.numbering], start, uint32(advance), t.latest.Arrival, now, index, false, false})
 	}
 	t.next, t.isNextExact = next, !u.isPartial
 	t.latest = position{h.sequence, h.exportSeconds, h.uptime, now}

@@ -43,8 +43,9 @@ type storage struct {
 }
 
 type storedState struct {
-	IsRestored bool             `json:"restored"`
-	Exporters  []storedExporter `json:"exporters"`
+	IsRestored bool               `json:"restored"`
+	Exporters  []storedExporter   `json:"exporters"`
+	Amendments traffic.EpochSpans `json:"amendments,omitempty"`
 }
 
 // storedExporter is also the entry of the shard's copy, which has only Address.
@@ -84,6 +85,7 @@ func (r *Receiver) loadState() {
 		return
 	}
 	r.isRestored = r.isRestored || stored.IsRestored
+	r.amendments.spans = r.amendments.spans.Add(stored.Amendments...)
 	for _, entry := range stored.Exporters {
 		if e := r.expectExporter(entry.Address); e != nil {
 			r.loadExporter(e, entry)
@@ -112,7 +114,7 @@ func (r *Receiver) loadExporter(e *exporter, entry storedExporter) {
 
 // snapshotState shares only immutable memory with r.
 func (r *Receiver) snapshotState() storedState {
-	stored := storedState{IsRestored: r.isRestored, Exporters: r.listExporters()}
+	stored := storedState{IsRestored: r.isRestored, Exporters: r.listExporters(), Amendments: r.amendments.spans}
 	for index := range stored.Exporters {
 		entry := &stored.Exporters[index]
 		e := r.exporters[entry.Address]
@@ -147,7 +149,7 @@ func (r *Receiver) SaveStateWithin(timeout time.Duration) (err error) {
 			return err
 		}
 	}
-	if r.unsavedEpochCount++; (r.isStateChanged || r.unsavedEpochCount >= stateRefreshEpochs) && r.startWrite() {
+	if r.unsavedEpochCount++; (r.isStateChanged || r.amendments.isChanged || r.unsavedEpochCount >= stateRefreshEpochs) && r.startWrite() {
 		return r.awaitWrite(time.After(timeout))
 	}
 	return err
@@ -171,7 +173,7 @@ func (r *Receiver) startWrite() bool {
 		return false
 	}
 	stored, result := r.snapshotState(), make(chan error, 1)
-	r.isStateChanged, r.unsavedEpochCount, r.runningWrite = false, 0, result
+	r.isStateChanged, r.amendments.isChanged, r.unsavedEpochCount, r.runningWrite = false, false, 0, result
 	go func() {
 		encoded, err := json.Marshal(stored)
 		if err = errors.Join(err, configfile.CreateDirectory(directory)); err == nil {

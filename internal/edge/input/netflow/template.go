@@ -142,6 +142,8 @@ type template struct {
 	// replacedTime is when it replaced another definition of its ID, or zero.
 	replacedTime time.Time
 	refresh      refresh
+	// refreshTime is the arrival of that datagram, or zero.
+	refreshTime time.Time
 	// useIndex is that of the latest datagram with a set of it.
 	useIndex datagramIndex
 

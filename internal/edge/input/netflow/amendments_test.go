@@ -1,0 +1,92 @@
+package netflow
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// assertAmendments takes the first and the end of the only span, relative to firstEpoch. They are equal if none is expected.
+func (b *bench) assertAmendments(first, end traffic.Epoch) {
+	b.t.Helper()
+	expected := traffic.EpochSpans{}.Add(traffic.EpochSpan{First: firstEpoch + first, End: firstEpoch + end})
+	if actual := b.receiver.amendments.spans; !slices.Equal(actual, expected) {
+		b.t.Errorf("the amendments are %v, expected %v", actual, expected)
+	}
+}
+
+func TestGapOfAQuietDomainAmendsTheEpochsSinceItsPreviousDatagram(t *testing.T) {
+	config, cards := newBench(t, flows).receiver.config, lineCards{}
+	config.DataDirectory = t.TempDir()
+	b := startBench(t, config, firstEpoch)
+	for range 2 {
+		b.send(cards.buildDatagram(1))
+		b.assertEpoch("complete", 1)
+	}
+	cards.buildDatagram(1) // It is lost.
+	b.assertEpoch("complete", 0)
+	testkit.RequireNoError(t, b.receiver.SaveState())
+	b.send(cards.buildDatagram(1))
+	b.assertEpoch("sequence_gap", 0)
+	b.assertAmendments(1, 3)
+
+	testkit.RequireNoError(t, b.receiver.SaveStateWithin(1<<62))
+	b = startBench(t, config, firstEpoch+amendmentLifetime)
+	b.finishEpoch()
+	b.assertAmendments(1, 3)
+	for range 3 {
+		b.finishEpoch()
+	}
+	b.assertAmendments(0, 0)
+}
+
+func TestGapThatIsKnownAtTheSealNeedsNoAmendment(t *testing.T) {
+	b, cards := newBench(t, flows), lineCards{}
+	b.send(cards.buildDatagram(1))
+	cards.buildDatagram(1) // It is lost.
+	next := startBench(t, b.receiver.config, firstEpoch+1)
+	next.receiver, next.now = b.receiver, firstEpoch.End()
+	next.send(cards.buildDatagram(1))
+	b.assertEpoch("sequence_gap", 0)
+	b.assertEpoch("sequence_gap", 0)
+	b.assertAmendments(0, 0)
+}
+
+func TestLateChangeAmendsEarlierEpochs(t *testing.T) {
+	record := newFlow(443, 100, newField(48, 1, 2))
+	announceRate := func(rate uint64) []byte { return buildOptions(300, newField(48, 1, 2), newField(34, 4, rate)) }
+	for name, test := range map[string]struct {
+		// announcementDomain, unless 0, announces the rate 10 in the second epoch. The records are in domain 1.
+		announcementDomain uint32
+		evidence           []byte
+		expectedFirst      traffic.Epoch
+	}{
+		"rate":          {1, announceRate(40), 1},
+		"the same rate": {1, announceRate(10), 4},
+		"borrowed rate": {7, announceRate(40), 2},
+		"default rate":  {0, announceRate(40), 2},
+		"template":      {1, swapCounters(record).BuildTemplateSet(10, 256, 0), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, sequences := newBench(t, modify(flows, func(c *ExporterConfig) { c.DefaultRate = 10 })), map[uint32]uint32{}
+			send := func(domain, recordCount uint32, sets []byte) {
+				b.send(inputtest.FlowHeader{Version: 10, Domain: domain, Sequence: sequences[domain]}.BuildDatagram(sets))
+				sequences[domain] += recordCount
+			}
+			b.finishEpoch()
+			if send(1, 0, record.BuildTemplateSet(10, 256, 0)); test.announcementDomain != 0 {
+				send(test.announcementDomain, 1, announceRate(10))
+			}
+			b.assertEpoch("complete", 0)
+			for range 2 {
+				send(1, 1, inputtest.BuildDataSet(256, record))
+				b.assertEpoch("complete", 1000)
+			}
+			send(1, 0, test.evidence)
+			b.assertAmendments(test.expectedFirst, 4)
+		})
+	}
+}

@@ -1,0 +1,61 @@
+package traffic
+
+import (
+	"cmp"
+	"slices"
+)
+
+// MaxSpanCount limits the length of EpochSpans.
+const MaxSpanCount = 256
+
+// EpochSpan is the epochs from First up to End.
+type EpochSpan struct {
+	First Epoch `json:"first"`
+	End   Epoch `json:"end"`
+}
+
+// EpochSpans is a set of epochs. Its spans ascend, and neither touch nor are empty. No method modifies it.
+type EpochSpans []EpochSpan
+
+// Add returns the union with added, which may be in any order. Above MaxSpanCount, that also has the shortest intervals between its spans.
+func (s EpochSpans) Add(added ...EpochSpan) (union EpochSpans) {
+	sorted := slices.Concat(s, added)
+	slices.SortFunc(sorted, func(a, b EpochSpan) int { return cmp.Compare(a.First, b.First) })
+	for _, span := range sorted {
+		switch last := len(union) - 1; {
+		case span.First >= span.End:
+		case last >= 0 && span.First <= union[last].End:
+			union[last].End = max(union[last].End, span.End)
+		default:
+			union = append(union, span)
+		}
+	}
+	for len(union) > MaxSpanCount {
+		closest := 1
+		for index := 2; index < len(union); index++ {
+			if union[index].First-union[index-1].End < union[closest].First-union[closest-1].End {
+				closest = index
+			}
+		}
+		union[closest-1].End = union[closest].End
+		union = slices.Delete(union, closest, closest+1)
+	}
+	return union
+}
+
+// Prune returns the spans that end after horizon.
+func (s EpochSpans) Prune(horizon Epoch) EpochSpans {
+	index, _ := slices.BinarySearchFunc(s, horizon+1, func(span EpochSpan, end Epoch) int { return cmp.Compare(span.End, end) })
+	return s[index:]
+}
+
+// CountEpochs returns the number of its epochs that are within period.
+func (s EpochSpans) CountEpochs(period EpochSpan) (epochCount int) {
+	for _, span := range s.Prune(period.First) {
+		if span.First >= period.End {
+			break
+		}
+		epochCount += int(min(span.End, period.End) - max(span.First, period.First))
+	}
+	return epochCount
+}
