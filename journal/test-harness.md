@@ -110,6 +110,25 @@ Three mutations once seemed to be found by a seed that failed without them too, 
 
 Each of the 30 that were tried against the design on paper is a file in `test/scenarios/testdata/recovery` or `fences`, except the backup from before an upgrade, which `TestReleasedDataOpensWhole` restores and activates for every release. A false number of shards stays outside the fault model, and its scenario records the short answer.
 
+## The tests of `coordinator`
+
+About 200 of them ran coordinators on sockets, with a clock that only the test moves, and polled in real time.
+
+| Option | Outcome |
+| --- | --- |
+| Rewrite each as a script | Rejected on paper. They send single messages of the ingest and peer protocols, and set each clock, which scripts have no commands for. |
+| Keep their fixture, and run it in a bubble on the network of `testcluster` | Chosen. No assertion changed. Only the two tests that drive Chromium keep real time. |
+
+Pipes have no addresses, which failed every anonymous read and one test that tells its proxies apart. `TestLeaderThatEdgesCannotReachGivesWay` stepped the clock by an epoch every 2 s, and had passed after 34 s, probably by a lucky phase. In lockstep the leader was never on time for a transfer. Its clock now runs, and it takes under 1 s.
+
+I expected a large saving of CPU, and measured none: each test starts a process, and the package takes about 175 core-seconds. The gain is that load can no longer cause a timeout or an election.
+
+## Two tiers
+
+Go's timeout is 10 minutes for each package. `-short` already serves the race detector, and a build tag would hide files from `go vet` and the linter, so `SKETCHMON_SLOW_TESTS=1` selects the tests that wait for many real epochs.
+
+Pinned to four cores of a loaded machine, at a higher priority, `go test ./...` passed in 13 minutes with a warm build cache, and took 42 core-minutes. The slowest packages were the page with 352 s, `lab/sim` with 341 s and `replica` with 305 s. That is one run. So the statistical tests stay in the default tier.
+
 ## Not done
 
 No short schedules of the protocol are enumerated without I/O. No step fails one member of three, or interrupts an activation between its seal and its commit.
