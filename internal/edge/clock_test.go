@@ -72,6 +72,19 @@ func TestClockOffsetOutlastsTheStreamsThatShowedIt(t *testing.T) {
 	})
 }
 
+func TestClockStepDuringAnOutageMakesTheLaterEpochsMissing(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.sleepUntil(24)
+		f.setAllSilent(true)
+		f.sleepUntil(29)
+		f.clockOffset.Store(int64(20 * time.Second))
+		f.sleepUntil(94)
+		f.setAllSilent(false)
+		f.sleepUntil(150)
+		f.expectReasons(started, covered, clockStep, noSummary, clockStep, clockOffset, clockOffset, clockOffset, clockOffset, clockOffset, clockOffset, clockOffset)
+	})
+}
+
 func TestVerifiedClockNeedsNoCoordinatorAfterAReboot(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.sleepUntil(15)

@@ -19,6 +19,7 @@ func TestScenarios(t *testing.T) {
 	var held heldRequest
 	script.RunFiles(t, "testdata", map[string]script.Command{
 		"alter-frames":         alterFrames,
+		"compact-catalog":      compactCatalog,
 		"impersonate":          impersonateEdge,
 		"hold-confirmation":    held.holdConfirmation,
 		"release-confirmation": held.release,

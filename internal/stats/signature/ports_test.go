@@ -38,6 +38,8 @@ type portCase struct {
 	source, destination portGenerator
 	// hasEarlierClients is set if the baseline has short segments on those ports, in place of the web server's.
 	hasEarlierClients bool
+	// scanShare is the share of the web server's baseline that goes to random ports below 1024.
+	scanShare float64
 }
 
 // countRules returns the number of trials in which the rise gets a rule.
@@ -51,6 +53,9 @@ func (c portCase) countRules(t *testing.T, sampleCount int, trialCount uint64) (
 		}
 		if !c.hasEarlierClients {
 			p.SourcePort, p.DestinationPort = ephemeralPorts(random), httpsPort(random)
+		}
+		if c.scanShare > 0 && random.Float64() < c.scanShare {
+			p.DestinationPort = drawPorts(1, 1023)(random)
 		}
 	})
 	for seed := range trialCount {
@@ -153,6 +158,13 @@ func TestLimitFloodOfFullSegmentsOnAWrappedRangeHasNoRule(t *testing.T) {
 // testclose-1: an alert that shares a draw with 23 others has about four samples with privileged ports.
 func TestLimitFloodOfFullSegmentsHasNoRuleAmongManyAlerts(t *testing.T) {
 	if (portCase{source: ephemeralPorts, destination: allPorts}).countRules(t, 278, 1) > 0 {
+		t.Error("the flood has a rule: make this a regression test")
+	}
+}
+
+// Without the scan, this is the case "to ports up to 500" of TestFullSegmentsOnGeneratedPortsHaveARule.
+func TestLimitScanInTheBaselineTakesTheRuleFromAFloodToLowPorts(t *testing.T) {
+	if (portCase{source: ephemeralPorts, destination: drawPorts(1, 500), scanShare: 0.1}).countRules(t, sharedSampleCount, 1) > 0 {
 		t.Error("the flood has a rule: make this a regression test")
 	}
 }
