@@ -99,3 +99,7 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | The model lets `changes` omit a key within `max_omitted_difference` if a period came from rows unasked | Looser, by a bound that the answer states. |
 | The model dates a repeated enrollment from an earlier open blind span, and opens one from the start for a forced shard that never had a host | Looser only in allowing more epochs to be marked. The second follows the code's rule, which the manual does not state. |
 | The model excuses rows from before a move if their host left while a shard was cut off | **Weaker:** those rows are lost, though named as missing. It is now a known issue. |
+
+## `test/finds`
+
+Its scripts were deleted, ported or rewritten on one harness. [That file](process-tests.md) lists each case, and what became weaker.

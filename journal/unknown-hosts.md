@@ -35,7 +35,7 @@ On busy cores 4 of 2,000 leaves were lost without an error. Reading the code fou
 - `Run` returned nil if it was stopped while the join was in flight, although the coordinator then enrolled the edge.
 - A replica rewrote the list of stored departures without those whose edges its catalog lacked. Its database can be ahead of its published catalog.
 
-After those fixes, `test/finds/fleet/many_leaves.py` ran 2,000 edge processes with live capture, 80 at a time, beside two shards of three on four cores of a loaded machine. Each got its leave file and SIGTERM, and each shard's leader was killed once. All 2,000 exited with 0, none stayed enrolled, and the last answer was complete (K42). Every edge had joined before it acted on the signal, so that run did not reach the first cause.
+After those fixes, [`many_leaves.py`](process-tests.md) ran 2,000 edge processes with live capture, 80 at a time, beside two shards of three on four cores of a loaded machine. Each got its leave file and SIGTERM, and each shard's leader was killed once. All 2,000 exited with 0, none stayed enrolled, and the last answer was complete (K42). Every edge had joined before it acted on the signal, so that run did not reach the first cause.
 
 ## Leaving with a stopped edge
 

@@ -2,7 +2,7 @@
 
 Known from the notes on [autoscaling](../autoscaling.md), whose stop commands were tested only against a stub of `systemctl`. The lost leaves of the same entry are in [unknown hosts](../unknown-hosts.md).
 
-**Test.** `test/finds/inputs/systemd_shutdown.py` runs systemd 252 as process 1 of a container, with the packaged units, a join token and live capture. A service that the edge is ordered before sends 600 packets during the 12 s of its stop.
+**Test.** [`systemd_shutdown.py`](../process-tests.md) runs systemd 252 as process 1 of a container, with the packaged units, a join token and live capture. A service that the edge is ordered before sends 600 packets during the 12 s of its stop.
 
 | Case | Seen |
 | --- | --- |

@@ -18,7 +18,7 @@ Retaining the tables for 30 minutes was rejected by calculation: one rule's 4 MB
 
 Two designs without a new call between coordinators were rejected on paper. The revisions of the late epochs name no edge, so the rules of every other region would get the error. And an edge that returns after 30 minutes may only have been switched off.
 
-`test/finds/alerts/too_late_summary.py` shows it on real processes. The notes are in memory, so a leader that is replaced before the next poll loses them. A shard of the previous release has none.
+[`too_late_summary.py`](../process-tests.md) shows it on real processes. The notes are in memory, so a leader that is replaced before the next poll loses them. A shard of the previous release has none.
 
 **testdates-2.** The tester of that fix cut a shard off for 36 minutes. The shard accepted a flood on time, so it noted nothing, and a fleet rule had neither an alert nor an error. An evaluation now stores since when its answers have lacked a shard, and has the error once that is 30 minutes ago (`TestShardThatIsAbsentForHalfAnHourGivesTheRuleAnError`). So a shard that stays down gives the fleet's rules an error until it returns.
 
@@ -30,7 +30,7 @@ An idle edge's backlog must not repeat the alerts of its whole time. The state t
 
 The model test refused the first version, whose alert gave the mean as the rate of the minute's first epoch. The alert now says that it is a mean, and the model accepts a late alert if that mean is over the threshold.
 
-**Tests.** `TestFloodThatArrivesAfterHalfAnHourFiresOnce`, `TestFloodEarlyInALongOutageFiresLate`, `TestLateMinuteDoesNotRepeatALiveAlert`, `TestLateMinuteDoesNotFireUnderALaterThreshold`, `TestFloodThatArrivesAfterTheRetentionFiresLate` on two shards, and `test/finds/alerts/flood_after_retention.py`.
+**Tests.** `TestFloodThatArrivesAfterHalfAnHourFiresOnce`, `TestFloodEarlyInALongOutageFiresLate`, `TestLateMinuteDoesNotRepeatALiveAlert`, `TestLateMinuteDoesNotFireUnderALaterThreshold`, `TestFloodThatArrivesAfterTheRetentionFiresLate` on two shards, and [`flood_after_retention.py`](../process-tests.md).
 
 **Cost.** One range query for each rule and late minute, for 100 ms of each step. The state has one entry for each key that fired in the last day, up to 25,600. A late alert can repeat one that is beyond that limit. [Later finds](testlate-3-minute-scan.md) concern restores, upgrades and absent shards.
 

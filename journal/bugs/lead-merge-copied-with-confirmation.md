@@ -8,7 +8,7 @@ A lead of the tester of the merges, reproduced by the fixer of the recovery.
 
 **Fix.** The catalog keeps the version of its last merge, and each new one starts a scan. The retention waits for that scan.
 
-**Test.** `TestMergeThatIsCopiedWithItsConfirmationRestartsTheForwarding`, and `test/finds/operator/merge_copied_with_confirmation.py`.
+**Test.** `TestMergeThatIsCopiedWithItsConfirmationRestartsTheForwarding`, and [`merge_copied_with_confirmation.py`](../process-tests.md).
 
 **Cost.** One number in the checkpoint, and one scan of the stored epochs for each merge.
 

@@ -24,4 +24,4 @@ The second form was not kept:
 - Until that upgrade, the shard copied no change, and `fleet remove` reported that it still accepts the revoked credential. A fleet answer lacked both its remaining edges, and the first shard's coordinators refused the region. Today the merge ends that within seconds.
 - By reading, a merge with dates raises the catalog to feature version 3. A third shard of release 2b44958 could then copy no change either. Waiting for every shard would prolong the first fault.
 
-**Test.** `test/finds/operator/merge_during_upgrade_misdates_region.py`, in the group `open`.
+**Test.** [`merge_during_upgrade_misdates_region.py`](../process-tests.md), in the group `open`.

@@ -8,7 +8,7 @@ Found by the tester of the operator's tools, by reading.
 
 **Fix.** The manual has a procedure, and no code has changed. `init --add-shard` in a copy of the cluster's directory writes an empty group with the same members. `recover force` gives it a term above the lost one, and makes it wait for the first shard's moves and revocations.
 
-**Tests.** `TestShardWithoutABackupMarksItsLostHistory`, and `test/finds/operator/shard_lost_without_backup.py`, also with `--shared`.
+**Tests.** `TestShardWithoutABackupMarksItsLostHistory`, and [`shard_lost_without_backup.py`](../process-tests.md), also with `--shared`.
 
 **What failed.** I first repeated the original `init` into a new directory. That seeds every shard with the catalog of another cluster, so the first shard refused its calls.
 

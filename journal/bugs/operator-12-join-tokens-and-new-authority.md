@@ -8,6 +8,6 @@
 
 **Fix.** The procedure names both, and the browsers' certificate. No change of the code can help: the old authority is replaced because it has leaked, so it cannot vouch for the new one, and a host must not send its token to a server that it cannot verify.
 
-**Test.** `test/finds/operator/join_token_after_new_authority.py` edits the files that the manual names, and expects the host to be counted. `TestProceduresNameEachFileToEdit` checks the text of the procedure.
+**Test.** [`join_token_after_new_authority.py`](../process-tests.md) edits the files that the manual names, and expects the host to be counted. `TestProceduresNameEachFileToEdit` checks the text of the procedure.
 
 **Cost.** None.

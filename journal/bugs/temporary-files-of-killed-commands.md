@@ -17,7 +17,7 @@ The tester of that fix found two faults (testlinks-3):
 - A backup to `shard` deleted a user's backup `.shard202701092200`. The library's temporary names cannot be told from a name that ends in a date.
 - Of 3,219 overlapping backups to one path, 28 failed with "no such file". The file had no lock between its creation and `flock`, nor between its closing and its renaming.
 
-A deleted backup is worse than a leftover file, so the commit is undone. `TestRecoveryCommands` now checks that a backup keeps such a file, and fails with that commit. `test/finds/operator/overlapping_backups.py` checks both faults.
+A deleted backup is worse than a leftover file, so the commit is undone. `TestRecoveryCommands` now checks that a backup keeps such a file, and fails with that commit. [`overlapping_backups.py`](../process-tests.md) checks both faults.
 
 | Option | Why not |
 | --- | --- |

@@ -6,10 +6,10 @@ The tester of the allocator's fixes found it. An edge passed its stated peak for
 
 **Fix.** The packets of a backfilled summary count towards the edge's peak in the planner, and expire when the edge's own do. They change no forecast.
 
-**Test.** `TestPlanKeepsTheEdgeBudgetAtABackfilledPeak`, and `test/finds/fleet/outage_peak_unknown_to_planner.py`.
+**Test.** `TestPlanKeepsTheEdgeBudgetAtABackfilledPeak`, and [`outage_peak_unknown_to_planner.py`](../process-tests.md).
 
 **Cost.** One map update for each backfilled summary.
 
-**After a rejoin or a move.** The planner then never gets the summary, so the two peaks still differed. The edge now sends its peaks after each announcement of its leader, and they take the path of backfill. That path stays, because a summary can be late without a new announcement. The cost is about 20 bytes for each peak and change of leader, on edges whose peak exceeds `edge_sample_rate`. `TestEdgeReportsItsPeakToEachNewLeader` and `TestPlanKeepsTheEdgeBudgetAtAReportedPeak` show it, as does `test/finds/fleet/rejoin_peak_unknown_to_planner.py`.
+**After a rejoin or a move.** The planner then never gets the summary, so the two peaks still differed. The edge now sends its peaks after each announcement of its leader, and they take the path of backfill. That path stays, because a summary can be late without a new announcement. The cost is about 20 bytes for each peak and change of leader, on edges whose peak exceeds `edge_sample_rate`. `TestEdgeReportsItsPeakToEachNewLeader` and `TestPlanKeepsTheEdgeBudgetAtAReportedPeak` show it, as does [`rejoin_peak_unknown_to_planner.py`](../process-tests.md).
 
-**After a restore.** The tester of the operator's tools saw the same mismatch after a restore had lost the peak's summary. A restored shard announces a leader too, so the edge's report covers it: `test/finds/fleet/peak_after_failover.py --restore` passes with no further change.
+**After a restore.** The tester of the operator's tools saw the same mismatch after a restore had lost the peak's summary. A restored shard announces a leader too, so the edge's report covers it: [`peak_after_failover.py --restore`](../process-tests.md) passes with no further change.

@@ -6,7 +6,7 @@ The tester of the allocator's fixes found it. One host joined an empty fleet, an
 
 **Fix,** since replaced by that of [testtools-7](testtools-7-joins-have-no-budget.md). Until some shard has a summary with packets, a starting edge has the assumed load as its high forecast. That ends a second after its first final plan, so an edge that stays idle does not raise the weights of the next epoch. A shard other than the first has limits that predate the join, so it also keeps each such edge within an equal share of the budget.
 
-**Test.** `TestColdStartByJoinsKeepsTheBudget`, and `test/finds/fleet/cold_start_by_joins.py`.
+**Test.** `TestColdStartByJoinsKeepsTheBudget`, and [`cold_start_by_joins.py`](../process-tests.md).
 
 **Cost.** Such hosts sample coarsely in the fleet's first epoch, which can miss its targets. So can the second, if a host joins in the last two seconds of the first. The limits between shards have one more field.
 

@@ -6,6 +6,6 @@ The tester of the allocator's fixes found it. After a declared start 0.1 s befor
 
 **Fix.** The planner does not pause while an edge without a final plan has hinted a load of 0.
 
-**Test.** `TestStartingHostGetsItsPlanWhileAnEpochIsMerging`, and `test/finds/fleet/join_at_boundary_partial.py`.
+**Test.** `TestStartingHostGetsItsPlanWhileAnEpochIsMerging`, and [`join_at_boundary_partial.py`](../process-tests.md).
 
 **Cost.** The answer still waits for the planner's next step, at most 0.25 s, and a plan can then run beside the merge.

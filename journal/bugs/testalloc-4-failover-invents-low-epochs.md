@@ -6,6 +6,6 @@ The tester of the allocator's fixes found it. A shard elected a leader about a m
 
 **Fix.** A minute's mean stands only for an epoch whose own record has expired, and only if the previous minute had packets.
 
-**Test.** `TestShardLoadOmitsTheMeanOfAPartlyCountedMinute`, and `test/finds/fleet/failover_lowers_median.py`.
+**Test.** `TestShardLoadOmitsTheMeanOfAPartlyCountedMinute`, and [`failover_lowers_median.py`](../process-tests.md).
 
 **Cost.** A new leader makes up to two more small reads for each epoch without a record, and lacks the first minute of traffic once its epochs have expired.

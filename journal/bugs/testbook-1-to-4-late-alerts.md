@@ -1,6 +1,6 @@
 # testbook-1 to -4: late floods without an alert or an error
 
-**Found by** the tester who checked a record of clients' requests against the promises. The scripts are in `test/finds/record`.
+**Found by** the tester who checked a record of clients' requests against the promises. Its scripts have been [replaced](../process-tests.md).
 
 ## testbook-1: a follower that lagged hid its shard's late summaries
 

@@ -10,6 +10,6 @@
 
 **Rejected on paper.** A follower that passes every poll to its leader would triple the reports of a healthy cluster, and mix the cursors of two logs. A new field in `PollStanding` would make a member of release 2b44958 answer with its own reports; it refuses a new method instead. That release also cannot state in its reply whether it leads, but its `ReportStatus` names the leader. The monitor's stored reports can name a dead leader for long, so the poller asks anew.
 
-**Tests.** `TestWindowRuleFiresWhileTwoLeadersCannotReachEachOther`, `TestWindowRuleHasAnErrorWhileOnlyAFollowerOfItsShardReplies` and `test/finds/record/leader_link_hides_burst.py`.
+**Tests.** `TestWindowRuleFiresWhileTwoLeadersCannotReachEachOther`, `TestWindowRuleHasAnErrorWhileOnlyAFollowerOfItsShardReplies` and [`leader_link_hides_burst.py`](../process-tests.md).
 
 **Cost.** A new call between coordinators, and none in a healthy cluster. Until the first shard's leader has noticed a silent link, a report can wait for one poll's timeout of 6 seconds. Followers of release 2b44958 forward nothing, so there the rule has the error.

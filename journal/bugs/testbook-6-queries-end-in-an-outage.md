@@ -10,6 +10,6 @@
 
 **Rejected on paper.** A lease of 30 minutes would still lose the bursts in the last 30 minutes of a longer outage. A new leader must not poll before its first step, since the empty poll would discard every edge's baseline.
 
-**Tests.** `TestPolledQueriesOutlastAnOutageAndOverrideStoredOnes`, `TestQueriesOutlastARestartWithoutTheFirstShardUntilTheirRemoval`, and `long_outage_hides_burst.py` and `leader_link_hides_burst.py --long` in `test/finds/record`.
+**Tests.** `TestPolledQueriesOutlastAnOutageAndOverrideStoredOnes`, `TestQueriesOutlastARestartWithoutTheFirstShardUntilTheirRemoval`, and `long_outage_hides_burst.py` and `leader_link_hides_burst.py --long` (since [replaced](../process-tests.md)).
 
 **Cost.** One command in each shard for each change of the queries, and a read of that blob each second on its leader. A restarted leader's edges can be without queries for up to a second. A leader of release 2b44958 keeps its lease.

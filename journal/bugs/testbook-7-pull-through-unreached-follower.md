@@ -10,6 +10,6 @@
 
 **Still open.** A reader's pull, and any pull through the unreached follower itself, stays partial. The rate limit of pulls is per coordinator, so sending all of them to the leader would leave a healthy cluster a third of its capacity. That was rejected on paper, as was a second attempt on another member, for which a pull that has timed out has no time left.
 
-**Tests.** `TestAdminPullsAnotherShardThroughItsLeader` and `test/finds/record/unreached_follower_empties_pulls.py`. `TestKnownBugFollowerPullsOnlyTheEdgesThatReachIt` shows the rest. The draws have no test of their own.
+**Tests.** `TestAdminPullsAnotherShardThroughItsLeader` and [`unreached_follower_empties_pulls.py`](../process-tests.md). `TestKnownBugFollowerPullsOnlyTheEdgesThatReachIt` shows the rest. The draws have no test of their own.
 
 **Cost.** The privileged pulls of all other shards share one leader's rate limit and processors.

@@ -10,6 +10,6 @@
 
 **Rejected on paper.** Ending the search at the first epoch of another shard would also hide the load that the leader has adopted.
 
-**Tests.** `TestFollowerWeighsAMissingEdgeByItsLoadOnAnotherShard` and `test/finds/record/share_after_move_back.py`.
+**Tests.** `TestFollowerWeighsAMissingEdgeByItsLoadOnAnotherShard` and [`share_after_move_back.py`](../process-tests.md).
 
 **Cost.** A look-up of the owners of each edge that is missing for a second epoch, and one for each of those epochs if it has moved.

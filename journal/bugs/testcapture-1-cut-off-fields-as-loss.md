@@ -23,7 +23,7 @@ Without loss, a SYN flood with cut-off flags would again leave its rule silent. 
 | Loss, but only for the counts that read the field | Coverage is that of an edge, for all dimensions, and anybody could still fire loss alerts on every port rule. |
 | An error for any ambiguity over the threshold | sFlow's `mtu` would give healthy hosts a lasting error. |
 
-**Tests.** `TestCutOffFieldsWidenOnlyTheCountsThatReadThem`, `TestCutOffPortsWidenOnlyThePortsOfTheirCustomer`, `TestPullAllowsOnlyForCutOffSamplesThatMayMatch`, `TestTableAllowsOnlyForCutOffSamplesThatMayMatch`, `TestAboveRuleNamesTheCutOffPacketsThatMayHideAFlood` and `test/finds/inputs/cut_flags_block_alerts.py`. The three tests of testfeeds-2 that expected loss now expect the allowance.
+**Tests.** `TestCutOffFieldsWidenOnlyTheCountsThatReadThem`, `TestCutOffPortsWidenOnlyThePortsOfTheirCustomer`, `TestPullAllowsOnlyForCutOffSamplesThatMayMatch`, `TestTableAllowsOnlyForCutOffSamplesThatMayMatch`, `TestAboveRuleNamesTheCutOffPacketsThatMayHideAFlood` and [`cut_flags_block_alerts.py`](../process-tests.md). The three tests of testfeeds-2 that expected loss now expect the allowance.
 
 **Cost.** Four numbers under a new flag of the summary, which needs feature version 3; until then these samples are loss. A few comparisons for each hit of a standing query. A flood that hides its ports fires the rules on its customer, but gives a rule on its port only the error.
 

@@ -8,6 +8,6 @@ Found by the tester of capture, as a regression of [testfeeds-2](testfeeds-2-cut
 
 **Fix.** The record must agree with every field that the header has. That of a balancer's UDP datagram is never used, since it would also hide that the inner addresses are cut off. A header that ends before a balancer's outer protocol or ports likewise counts as a tunnel whose addresses are unknown.
 
-**Tests.** `TestCutOffFieldIsCountedAndIsNoLoss`, `TestCutOffTunnelIsLoss` and `test/finds/inputs/analyze_cut_captures.py`. A case of `TestDecodesEachSampleOnce` had paired a UDP frame with a TCP record, and now has a UDP record.
+**Tests.** `TestCutOffFieldIsCountedAndIsNoLoss`, `TestCutOffTunnelIsLoss` and [`analyze_cut_captures.py`](../process-tests.md). A case of `TestDecodesEachSampleOnce` had paired a UDP frame with a TCP record, and now has a UDP record.
 
 **Cost.** An agent that describes the inner packet no longer completes a header that has only the outer one. That sample is loss.

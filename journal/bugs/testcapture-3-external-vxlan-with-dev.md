@@ -8,6 +8,6 @@ Found by the tester of capture.
 
 **Fix.** Every VXLAN in `external` mode has an unknown carrier.
 
-**Tests.** `TestRefusesTunnelWithoutEndpointBesideAnyPossibleCarrier` and `test/finds/inputs/vxlan_with_device.py`.
+**Tests.** `TestRefusesTunnelWithoutEndpointBesideAnyPossibleCarrier` and [`vxlan_with_device.py`](../process-tests.md).
 
 **Cost.** Such a tunnel needs an edge of its own, also if `dev` binds it to a VRF.

@@ -10,7 +10,7 @@ Found by the tester of capture, as a regression of [testlast-2](testlast-2-tunne
 
 Skipping every learned entry was the other option. It would count a real remote's packets twice in a complete answer.
 
-**Tests.** `TestLearnedEntryShowsACarrierOnlyWhileItIsUsed`, which also shows that the kernel refreshes the entry, and `test/finds/inputs/vxlan_with_device.py --stray`.
+**Tests.** `TestLearnedEntryShowsACarrierOnlyWhileItIsUsed`, which also shows that the kernel refreshes the entry, and [`vxlan_with_device.py --stray`](../process-tests.md).
 
 **Cost.** A stray packet still makes about three epochs missing, and an edge refuses to start in those 20 s. A sender that goes on keeps it missing, since its packets do count twice. A firewall on the port, or `nolearning`, avoids both.
 

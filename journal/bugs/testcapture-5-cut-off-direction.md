@@ -8,6 +8,6 @@ Found by the tester of capture.
 
 **Fix.** With local prefixes, such a frame is a lost packet in both directions, and counts in neither.
 
-**Tests.** `TestCutOffAddressesAreLoss` and `test/finds/inputs/analyze_cut_captures.py --egress`.
+**Tests.** `TestCutOffAddressesAreLoss` and [`analyze_cut_captures.py --egress`](../process-tests.md).
 
 **Cost.** The ingress total no longer includes those frames.

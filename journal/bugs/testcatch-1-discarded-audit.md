@@ -19,7 +19,7 @@
 
 I considered keeping the interval across a reset. The packets since the previous reading are unknown, so the loss would be no upper bound. A driver that reports 0 for one reading would also turn its lifetime packets into loss.
 
-**Tests.** `TestAuditSurvivesPortChangeDuringAReading`, `TestAuditSurvivesDeletionThatIsUnderWay`, `TestAuditSurvivesRenameOfTheInterface`, `TestStackOmitsDeviceThatIsDeletedAfterTheDump`, `TestFailedComparisonMarksTheEpoch` and `test/finds/inputs/bridge_starting_ports.py`. The reset is simulated; no physical NIC was tested.
+**Tests.** `TestAuditSurvivesPortChangeDuringAReading`, `TestAuditSurvivesDeletionThatIsUnderWay`, `TestAuditSurvivesRenameOfTheInterface`, `TestStackOmitsDeviceThatIsDeletedAfterTheDump`, `TestFailedComparisonMarksTheEpoch` and [`bridge_starting_ports.py`](../process-tests.md). The reset is simulated; no physical NIC was tested.
 
 **Cost.** A reset of a NIC's counters makes one or two epochs missing. An edge that cannot read `/proc/self/net/dev` is always missing; it used to run unchecked, with a warning. A reading makes one more netlink request for each renamed or vanished port.
 

@@ -14,4 +14,4 @@ A bridge or bond with VLAN devices as ports still has the bytes of its own frame
 
 ## Test and cost
 
-`TestMeasuresTagsOfVLANsAndTheirParents` and `TestHiddenTagsCountInTotalsAndSamples`. `test/finds/inputs/vlan_device_omits_tag.py` needs a kernel with VLANs, and so is not in the list of cases. The cost is one addition for each sample.
+`TestMeasuresTagsOfVLANsAndTheirParents` and `TestHiddenTagsCountInTotalsAndSamples`. [`vlan_device_omits_tag.py`](../process-tests.md) needs a kernel with VLANs, and so is not in the list of cases. The cost is one addition for each sample.

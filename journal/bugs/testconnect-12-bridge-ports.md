@@ -39,7 +39,7 @@ Capturing the ports avoids it.
 
 ## Test and cost
 
-`TestAuditFollowsPortsThatJoinAndLeave`, `TestAuditIncludesLastFramesOfDeletedTAP`, `TestAuditIncludesLastFramesOfVethWhosePeerHasReturned`, `TestAuditIncludesLastFramesOfVethThatPrecedesTheEdge`, `TestAuditCountsPortThatIsDeletedDuringAReadingOnce`, `TestAuditTakesNoBaselineFromVethThatIsBeingDeleted` and `test/finds/inputs/bridge_port_changes.py`, with `--no-deletion` or `--return-peer`. `TestKnownBugLossOmitsLastFramesOfDeletedPort` shows the open part. A device that carries other traffic just before it joins, or just after it leaves, adds that to one epoch's loss. The first interval after an upgrade is not compared.
+`TestAuditFollowsPortsThatJoinAndLeave`, `TestAuditIncludesLastFramesOfDeletedTAP`, `TestAuditIncludesLastFramesOfVethWhosePeerHasReturned`, `TestAuditIncludesLastFramesOfVethThatPrecedesTheEdge`, `TestAuditCountsPortThatIsDeletedDuringAReadingOnce`, `TestAuditTakesNoBaselineFromVethThatIsBeingDeleted` and [`bridge_port_changes.py`](../process-tests.md), with `--no-deletion` or `--return-peer`. `TestKnownBugLossOmitsLastFramesOfDeletedPort` shows the open part. A device that carries other traffic just before it joins, or just after it leaves, adds that to one epoch's loss. The first interval after an upgrade is not compared.
 
 ## Fixed later: the deletion is marked
 

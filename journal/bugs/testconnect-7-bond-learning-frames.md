@@ -12,4 +12,4 @@ In that mode and in `balance-tlb`, each member sends a learning frame in every `
 
 ## Test and cost
 
-`TestBondAllowsForLearningFramesOfItsVLANs`, on a constructed topology. `test/finds/inputs/bond_learning_frames.py` needs a kernel with bonds and VLANs, and so is not in the list of cases. Such a bond can hide as many more unseen packets as its allowance exceeds its real learning frames.
+`TestBondAllowsForLearningFramesOfItsVLANs`, on a constructed topology. [`bond_learning_frames.py`](../process-tests.md) needs a kernel with bonds and VLANs, and so is not in the list of cases. Such a bond can hide as many more unseen packets as its allowance exceeds its real learning frames.

@@ -14,4 +14,4 @@ Widening only that field's bounds would keep the edge's other samples. It needs 
 
 ## Test and cost
 
-`TestPacketLengthIsUnobservedIfSegmentSizeIsUnknown` and `test/finds/inputs/sflow_segment_lengths.py`. Unless `min_mtu` equals `mtu`, such an edge is `field_not_observed` for `packet_length` in most epochs, also in alert rules, and a signature that includes it has no length.
+`TestPacketLengthIsUnobservedIfSegmentSizeIsUnknown` and [`sflow_segment_lengths.py`](../process-tests.md). Unless `min_mtu` equals `mtu`, such an edge is `field_not_observed` for `packet_length` in most epochs, also in alert rules, and a signature that includes it has no length.

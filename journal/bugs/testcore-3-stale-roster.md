@@ -27,6 +27,6 @@ A refresh counts as current until the next is due, so a shard that had just been
 
 **Rejected.** Asking the first shard in every read of such an epoch. In an autoscaled fleet that is most reads, and each would take a round trip between shards, and be partial during every election of the first shard.
 
-**Tests.** `TestBackdatedEnrollmentOutlastsTheRefreshOfAnUnreachableShard`, and `test/finds/record/backdated_add_in_partition.py --immediate`.
+**Tests.** `TestBackdatedEnrollmentOutlastsTheRefreshOfAnUnreachableShard`, and [`backdated_add_in_partition.py --immediate`](../process-tests.md).
 
 **Cost.** While a shard is unreachable, `fleet add` of a removed name takes 10 s longer, as does a repeated `fleet add` or `fleet import`. Until the command returns, that shard can answer from the earlier roster, as it can during any change.

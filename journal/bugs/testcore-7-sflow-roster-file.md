@@ -24,7 +24,7 @@ To the edge, a lost file is a first start, or the documented way to retire an ex
 
 My first version found the input by a type assertion in `edge.Run`. Every Go test passed, and the script still failed: the agent wraps its inputs. The roster is now a field of the configuration.
 
-A shard lacked the copy if the region had moved to it since the old edge stopped. Its leader now reads the blob from the edge's former shards, the latest first, with a call that every release serves (`TestNewShardTakesExportersFromTheLatestFormerShard`, and `test/finds/core/sflow_exporter_file.py --move`). A copy on the first shard would also survive a move, but a replaced edge of any shard would then deliver nothing while the first is down. Now only one that has yet to report to its new shard waits, and only for a former one. So does an edge of a moved region at its upgrade from 2b44958.
+A shard lacked the copy if the region had moved to it since the old edge stopped. Its leader now reads the blob from the edge's former shards, the latest first, with a call that every release serves (`TestNewShardTakesExportersFromTheLatestFormerShard`, and [`sflow_exporter_file.py --move`](../process-tests.md)). A copy on the first shard would also survive a move, but a replaced edge of any shard would then deliver nothing while the first is down. Now only one that has yet to report to its new shard waits, and only for a former one. So does an edge of a moved region at its upgrade from 2b44958.
 
 A region that had moved back found its shard's outdated copy, since a blob had no date. It now starts with the first epoch of the edge's record under which it was stored. The leader asks only the shards that have had a later record, and takes the newest copy (`TestShardTakesNewerExportersAfterARegionReturns`, which fails without that). The time of the write was rejected as the date, since a clock that is ahead would make a copy the newest for too long. So was the catalog's version, which both shards can have during a move. A replaced edge that has yet to report after the return now waits for the shard between.
 

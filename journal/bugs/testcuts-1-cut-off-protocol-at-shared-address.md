@@ -8,7 +8,7 @@ Found by the tester of cut-off headers.
 
 **Fix.** A packet with neither a port nor a protocol is undecided wherever a restricted row applies.
 
-**Tests.** `TestPacketWithoutProtocolAndPortIsUndecidedAtSharedAddress` and `test/finds/inputs/shared_address_cut_protocol.py`. `TestLookupMatchesLinearScanOfPortRows` had exempted exactly this case, and no longer does.
+**Tests.** `TestPacketWithoutProtocolAndPortIsUndecidedAtSharedAddress` and [`shared_address_cut_protocol.py`](../process-tests.md). `TestLookupMatchesLinearScanOfPortRows` had exempted exactly this case, and no longer does.
 
 **Cost.** None.
 

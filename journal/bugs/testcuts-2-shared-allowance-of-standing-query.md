@@ -8,6 +8,6 @@ Found by the tester of cut-off headers.
 
 **Fix.** The edge counts those packets in a second counter, by the key's fields that cannot be cut off, and reports each count as bounds with a key. The coordinator limits a key's allowance to the sum of those. A new field of `StandingCount` was rejected: an old coordinator would have read such entries as counts.
 
-**Tests.** `TestCutOffPacketsKeepOnlyTheAlertOfTheirKeyFiring` and `test/finds/inputs/other_customer_blocks_clearing.py`.
+**Tests.** `TestCutOffPacketsKeepOnlyTheAlertOfTheirKeyFiring` and [`other_customer_blocks_clearing.py`](../process-tests.md).
 
 **Cost.** While packets lack a field, a table can take twice its memory and report size.

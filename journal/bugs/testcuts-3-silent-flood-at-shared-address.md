@@ -8,7 +8,7 @@ Found by the tester of cut-off headers.
 
 **Fix.** For a rule on a customer that shares an address, the coordinator also reads the pushed key `none+none` of `customer+dst_port`, and takes the least of its count, its uncounted packets and the cut-off packets. Using all undecided packets was rejected: later fragments at the largest packet length would give healthy rules a lasting error.
 
-**Tests.** `TestCutOffFloodToSharedAddressGivesOnlyItsCustomersAnError` and `test/finds/inputs/shared_address_flood_silent.py`.
+**Tests.** `TestCutOffFloodToSharedAddressGivesOnlyItsCustomersAnError` and [`shared_address_flood_silent.py`](../process-tests.md).
 
 **Cost.** One more query of a key for each scope and step. The error goes to every customer that shares an address, whatever the rule's other filters, and needs `customer+dst_port` among the pushed dimensions, as by default.
 

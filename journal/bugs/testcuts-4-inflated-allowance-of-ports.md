@@ -8,6 +8,6 @@ Found by the tester of cut-off headers.
 
 **Fix.** Every pushed dimension with the port limits it by the same key with the port `none`, which has the true weights and lengths. So does the count that decides a rule's error.
 
-**Tests.** `TestAllowanceOfPortIsAtMostTheCountOfNone` and `test/finds/inputs/small_cut_traffic_blocks_rule.py`.
+**Tests.** `TestAllowanceOfPortIsAtMostTheCountOfNone` and [`small_cut_traffic_blocks_rule.py`](../process-tests.md).
 
 **Cost.** Two more views for a request on ports, in an epoch with cut-off samples. Ranges and pulls keep the wide, valid allowance.

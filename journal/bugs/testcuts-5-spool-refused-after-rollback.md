@@ -8,6 +8,6 @@ Found by the tester of cut-off headers.
 
 **Fix.** After such a refusal the edge sends the summary once more, with those samples as loss. Converting whenever the configuration lacks `AcceptsAmbiguity` was rejected: a shard that has stored the original would see a conflict.
 
-**Tests.** `TestInvalidSummaryIsSentOnceMoreWithoutAmbiguity`, `TestConvertedSummaryEqualsOneSealedWithoutAmbiguity` and `test/finds/inputs/rollback_with_spool.py`.
+**Tests.** `TestInvalidSummaryIsSentOnceMoreWithoutAmbiguity`, `TestConvertedSummaryEqualsOneSealedWithoutAmbiguity` and [`rollback_with_spool.py`](../process-tests.md).
 
 **Cost.** Each such summary is sent twice, and its edge is degraded in that epoch. Pulls of the epoch lack the edge, since its samples have the original's digest.

@@ -8,7 +8,7 @@
 
 Withholding the resolution instead was rejected on paper: the alert would read as a flood that goes on, and would hide the key's next one.
 
-**Tests.** `TestFloodThatEndsWhileAlertmanagerIsDownIsNotifiedLate`, `TestFiringThatOneAlertmanagerHasReceivedIsNotRepeated`, and `test/finds/queries/flood_in_delivery_outage.py`. The scripted cluster of the unit tests replaced its leader right after each delivery. It now lets the leader store the outcome first.
+**Tests.** `TestFloodThatEndsWhileAlertmanagerIsDownIsNotifiedLate`, `TestFiringThatOneAlertmanagerHasReceivedIsNotRepeated`, and [`flood_in_delivery_outage.py`](../process-tests.md). The scripted cluster of the unit tests replaced its leader right after each delivery. It now lets the leader store the outcome first.
 
 **Cost.** One more write of the state after a firing. If the leader fails within a second of a first delivery, and the flood ends before the next leader's, it is notified twice. Repeating only after a failed delivery would avoid that, and lose the firing of a leader that fails before its delivery. A receiver behind only one of several Alertmanagers still misses a flood that another has received.
 

@@ -15,6 +15,6 @@ Found by the tester of the feeds.
 
 That was too broad: [such a sample is now loss only without its addresses](testcapture-1-cut-off-fields-as-loss.md).
 
-**Tests.** `TestEveryCaptureThatLacksAFieldIsCutOff` cuts each frame of the parser's tests at every length. `TestCutOffFieldIsCountedAndIsNoLoss`, `TestCutOffFieldsWidenOnlyTheCountsThatReadThem`, `TestFieldsBeyondTheSnapshotAreCutOffSamples` and `test/finds/inputs/sflow_cut_header.py` cover the inputs. A case of `TestDecodesEachSampleOnce` had expected no loss for cut ports, and has moved to the first of those.
+**Tests.** `TestEveryCaptureThatLacksAFieldIsCutOff` cuts each frame of the parser's tests at every length. `TestCutOffFieldIsCountedAndIsNoLoss`, `TestCutOffFieldsWidenOnlyTheCountsThatReadThem`, `TestFieldsBeyondTheSnapshotAreCutOffSamples` and [`sflow_cut_header.py`](../process-tests.md) cover the inputs. A case of `TestDecodesEachSampleOnce` had expected no loss for cut ports, and has moved to the first of those.
 
 **Cost of this first fix.** One comparison for each sample. Answers with such samples are partial for every field, also for those that the copies hold. Their lower bounds for `none`, or for a tunnel's outer keys, include those samples.

@@ -16,7 +16,7 @@
 
 The whole deficit also leaves no margin for the noise of the reports where the epoch's count is exact, so it was not kept. With both changes, 1,512 steady floods with and without a spike fired in the same numbers as before.
 
-**Tests.** `TestPulsesOverOrdinaryTrafficDoNotSatisfyFor`, and `test/finds/alerts/pulses_over_traffic_satisfy_for.py`. `TestLastingFloodStopsReportingAfterItsHold` now allows for the longer reports.
+**Tests.** `TestPulsesOverOrdinaryTrafficDoNotSatisfyFor`, and [`pulses_over_traffic_satisfy_for.py`](../process-tests.md). `TestLastingFloodStopsReportingAfterItsHold` now allows for the longer reports.
 
 **Cost.** Each rise under a rule with `window` and `for` is reported for 10 to 20 s longer. Edges of release 2b44958 behave as before.
 

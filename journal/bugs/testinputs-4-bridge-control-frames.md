@@ -18,6 +18,6 @@ Rejected: the allowance for every bridge, since one with 200 ports and no STP wo
 
 ## Test and cost
 
-`TestAuditAllowsForControlFramesAndFloodedCopies` and `test/finds/inputs/bridge_control_frames.py`.
+`TestAuditAllowsForControlFramesAndFloodedCopies` and [`bridge_control_frames.py`](../process-tests.md).
 
 On such an egress, a steady difference below one epoch's margin goes unnoticed again. Flooded copies above that margin are still loss, as they were before K16's fix. A bridge costs one more netlink request in each epoch.

@@ -16,6 +16,6 @@ Both now add Z deviations of their estimate. A sample at rate r with k further s
 
 ## Test and cost
 
-`TestBoundsAllowForVarianceOfFurtherSegments` and `test/finds/inputs/ambiguity_lacks_variance.py`. Two older tests expected the allowance without a margin, and now expect its exact new value.
+`TestBoundsAllowForVarianceOfFurtherSegments` and [`ambiguity_lacks_variance.py`](../process-tests.md). Two older tests expected the allowance without a margin, and now expect its exact new value.
 
 With n equal samples in an epoch, the allowance grows by 2.05/√n of itself: 4% at 3,000, and 65% at 10. A range adds up its epochs' margins, which is more than it needs.

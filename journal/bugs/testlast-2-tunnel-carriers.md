@@ -14,7 +14,7 @@ The tester of the last fixes found testlast-2. `external` mode was known.
 | Apply it to TUN and TAP | A hypervisor lists its guests' TAP devices beside its own port, and nothing tells those from a tunnel's. |
 | Look for the tunnel's outer packets in the samples | Anybody could make the edge missing with packets to port 4789. |
 
-**Tests.** `TestRefusesTunnelWithInterfaceThatCarriesIt`, `TestRefusesTunnelWithEachPathOfItsRoute`, `TestRefusesTunnelWithoutEndpointBesideAnyPossibleCarrier` and `test/finds/inputs/vxlan_forwarding_database.py`.
+**Tests.** `TestRefusesTunnelWithInterfaceThatCarriesIt`, `TestRefusesTunnelWithEachPathOfItsRoute`, `TestRefusesTunnelWithoutEndpointBesideAnyPossibleCarrier` and [`vxlan_forwarding_database.py`](../process-tests.md).
 
 **Cost.** An `external` tunnel beside a routed interface that does not carry it is refused too, and needs an edge of its own. An edge that lists any VXLAN with another interface reads the forwarding databases in each epoch. With `nhid`, it takes the forwarding nexthops of all VXLAN devices for each one's.
 

@@ -6,6 +6,6 @@
 
 **"Shard is unreachable".** Every rule with a `window` had this error for any shard. It now needs a shard that has an edge of the rule's scope, or may know a joining host of it.
 
-**Tests.** `TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary`, `TestUnreachableShardIsAnErrorOnlyForTheWindowRulesOfItsEdges`, and `test/finds/record/shardless_false_errors.py`. The second test takes over the check of that error from `TestEdgeWithoutTablesCausesAPull`, whose shard had no edge.
+**Tests.** `TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary`, `TestUnreachableShardIsAnErrorOnlyForTheWindowRulesOfItsEdges`, and [`shardless_false_errors.py`](../process-tests.md). The second test takes over the check of that error from `TestEdgeWithoutTablesCausesAPull`, whose shard had no edge.
 
 **Cost.** Under 2 kB of state for each rule that pulls.

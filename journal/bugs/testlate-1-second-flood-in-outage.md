@@ -8,6 +8,6 @@
 
 That alone was rejected on paper: Alertmanager keeps its notification log across a restart, and does not notify again of labels that it has notified as firing. A repeated firing therefore gets the label `repeat_of` if its key has another late alert. The further floods of that outage renew the one that waits, so a flapping key has one alert.
 
-**Tests.** `TestFloodsInAnOutageGetOneAlertBesideADeliveredLateOne`, `TestLateAlertThatIsRenewedInAnOutageAwaitsItsDelivery`, and `test/finds/alerts/second_flood_in_outage.py`.
+**Tests.** `TestFloodsInAnOutageGetOneAlertBesideADeliveredLateOne`, `TestLateAlertThatIsRenewedInAnOutageAwaitsItsDelivery`, and [`second_flood_in_outage.py`](../process-tests.md).
 
 **Cost.** A new label, and one more write of the state after a renewal. A late epoch still only renews its key's late alert, with or without an outage.

@@ -8,6 +8,6 @@
 
 Having no error then was rejected on paper: in a large fleet some edge is nearly always missing, so a rule that can never fire would look healthy.
 
-**Tests.** `TestDirectionErrorNamesAnEdgeThatMayCountIt` and `test/finds/record/mixed_direction_error.py`.
+**Tests.** `TestDirectionErrorNamesAnEdgeThatMayCountIt` and [`mixed_direction_error.py`](../process-tests.md).
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 | 5 | A minute's alert said that its rate was unknown. | A range counts only the edges that cover all its epochs. | Such an alert always has its rate, which has passed the threshold. | `TestLateMinuteHasARateIfNoEdgeCoversAllOfIt` |
 | 7 | A late flood fired nothing if its shard was down during the scan. | The partial answer counted as the minute's evaluation. | The scan is repeated from the first such minute once the newest epoch has every shard. | `TestLateMinuteIsEvaluatedAgainWhenItsShardIsBack` |
 
-The scripts are `restore_repeats_alerts.py` and `upgrade_repeats_alerts.py` in `test/finds/record`, and `test/finds/alerts/scan_skips_absent_shard.py`.
+The scripts are `restore_repeats_alerts.py` and `upgrade_repeats_alerts.py` (since [replaced](../process-tests.md)), and [`scan_skips_absent_shard.py`](../process-tests.md).
 
 **Rejected on paper.** An answer's `roster_unconfirmed` as the sign of a restore: an unreachable shard with a join token sets it too, so a real outage would lose its scan. Waiting at a minute until its shard is back: that blocks the floods of the other shards.
 

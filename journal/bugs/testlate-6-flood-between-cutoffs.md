@@ -6,6 +6,6 @@
 
 **Fix.** With several shards, a summary also counts as late if it is past the retention by the clock, less one epoch for its evaluation. Its rules get the error, and its minute is evaluated.
 
-**Tests.** `TestFloodThatArrivesBetweenTwoShardsCutoffsGivesTheRuleAnError` and `test/finds/alerts/flood_between_cutoffs.py`. My first version of the test never moved the cutoff, which waits for newer stored epochs.
+**Tests.** `TestFloodThatArrivesBetweenTwoShardsCutoffsGivesTheRuleAnError` and [`flood_between_cutoffs.py`](../process-tests.md). My first version of the test never moved the cutoff, which waits for newer stored epochs.
 
 **Cost.** A rule can have the error although every shard still had the epoch, and it was evaluated. A shard takes its own retention for that of the others.

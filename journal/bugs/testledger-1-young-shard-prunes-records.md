@@ -4,7 +4,7 @@
 - **How it showed:** 31 days after a shard was added, its coordinators exported 16,000 packets for 816,000, as complete, and called the rest `not_enrolled`.
 - **Cause:** a shard pruned the catalog up to its own first five-minute period, which on a young shard is later than the cluster's. A read took the pruned roster for the whole. For the same reason, a single shard whose edges were all short-lived called the time past its retention `not_enrolled`.
 - **Fix:** from feature version 3, a shard that has deleted none of its own periods prunes only past the longest retention that can be set. In any version, a range excludes the time before the catalog's snapshot, and that time is `expired`. That also covers shards with different retentions, and catalogs that 2b44958 has pruned.
-- **Test:** `TestShardWithoutExpiredReportsKeepsRecordsForTheLongestRetention`, `TestTimeOfPrunedEdgesHasExpired`, `TestReportsExpireAfterTheirOwnRetention`, and `test/finds/record/added_shard_prunes_billed_edges.py`.
+- **Test:** `TestShardWithoutExpiredReportsKeepsRecordsForTheLongestRetention`, `TestTimeOfPrunedEdgesHasExpired`, `TestReportsExpireAfterTheirOwnRetention`, and [`added_shard_prunes_billed_edges.py`](../process-tests.md).
 - **Cost:** an added shard keeps more records until its first period expires, and a shard without edges keeps 397 days of them. Each range reads one more key. Once the first edge's record is pruned, the time before the cluster's start is `expired` too.
 - **Rejected:** keeping 397 days on every shard, which is six times the records of an autoscaled fleet. The configured retention is not in the replicated state, so a command cannot read it.
 - **Limit:** records that are already pruned do not return. Ask an older shard for that time.

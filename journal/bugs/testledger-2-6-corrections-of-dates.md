@@ -7,7 +7,7 @@ Found by the tester of the bookkeeping.
 | testledger-2 | `fleet update --since` succeeded while another shard was cut off. That shard answered as complete without the edge until the partition ended. | The call waited only for the edge's own shards. Another shard asks those only if its roster has an edge of theirs in the scope. | A start that does not move later waits for every shard, and otherwise fails with the name of the shard. | `TestEarlierStartFailsUntilEveryShardHasIt` |
 | testledger-6 | After a day, `fleet remove 'web#1' --as-of` accepted a time that excluded three summaries. | The check subtracted every gap of the name, also those of a later edge. It also took `shard_refused` for the absence of a summary. | It finds the edge's own gap by `covered_ids` and the order of IDs, and fails on that reason. | `TestGapsOfAnotherEdgeOfTheNameAreNotCounted` |
 
-The scripts are `since_misses_cut_off_shard.py` and `as_of_excludes_earlier_summaries.py` in `test/finds/record`.
+The scripts are `since_misses_cut_off_shard.py` and `as_of_excludes_earlier_summaries.py` (since [replaced](../process-tests.md)).
 
 ## A failed `--since` was stored
 

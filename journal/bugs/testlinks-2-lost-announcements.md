@@ -8,6 +8,6 @@
 
 **Fix.** The buffer has 16 MiB, which by that count holds the announcements of about 500 containers. After an overflow, a captured bridge is missing with `dead_input`, and the edge logs why. Marking only if a known port has vanished would miss one that came and went.
 
-**Tests.** `TestAuditIncludesDeletedPortAfterManyAnnouncements`, `TestBridgeIsMissingAfterLostAnnouncements` and `test/finds/inputs/bridge_announcement_overflow.py`.
+**Tests.** `TestAuditIncludesDeletedPortAfterManyAnnouncements`, `TestBridgeIsMissingAfterLostAnnouncements` and [`bridge_announcement_overflow.py`](../process-tests.md).
 
 **Cost.** Up to 16 MiB of kernel memory for each direction, only while announcements wait. An overflow makes one or two epochs missing.

@@ -10,7 +10,7 @@
 
 The first version extended only the leader's proposals, on the wrong guess that uploads are passed to the leader. Any member of the first shard proposes them itself. Smaller chunks were not tried: shards copy a map by chunk index, and would mix the two sizes.
 
-**Tests.** `TestProposalTimeoutGrowsWithTheCommand`, and `test/finds/operator/slow_link_deposes_leaders.py --rate=80000`, also with `--follower`. Those uploads take 19 and 38 s.
+**Tests.** `TestProposalTimeoutGrowsWithTheCommand`, and [`slow_link_deposes_leaders.py --rate=80000`](../process-tests.md), also with `--follower`. Those uploads take 19 and 38 s.
 
 **Cost.** If a forwarded command is lost while the leader stays, its proposer learns that after up to 65 s instead of 10. Each 16 kB adds a second.
 

@@ -20,6 +20,6 @@ The tester of this fix found a fourth place (testunits-2): a data volume that fa
 
 **Wrong guesses.** I first left out the tester's suggestion of a record under `/run`, as covered by the announcement. The tester and I both saw only the first two causes; the third appeared as `226/NAMESPACE` once they were gone. `BindReadOnlyPaths=-` makes its target read-only even if the source is absent, also for `+` commands, so the `chown` failed on a healthy disk. `BindPaths=-` does not. The unit's `UMask=` made a missing parent directory unreadable for the edge; the package creates that parent, so only `systemd_shutdown.py` and that tester (testunits-1) showed it.
 
-**Tests.** `TestUnwritableDiskDoesNotPreventTheStartOfAnEdge` only reads the unit. `TestHostWithoutCredentialIsMissingUntilItsJoinEpochHasEnded` has the second bug, and `TestRuntimeDirectoryDatesAJoinAfterAnUnwritableDataDirectory` the third. `test/finds/operator/unit_hides_failed_start.py` runs the guest; it needs QEMU and `build_guest.sh`, so it is not in `cases.txt`. Nor is `unit_blocks_restart_on_bad_disk.py` (testops-4). `unit_creates_private_parent.py` and `unit_needs_data_volume.py` use a container.
+**Tests.** `TestUnwritableDiskDoesNotPreventTheStartOfAnEdge` only reads the unit. `TestHostWithoutCredentialIsMissingUntilItsJoinEpochHasEnded` has the second bug, and `TestRuntimeDirectoryDatesAJoinAfterAnUnwritableDataDirectory` the third. [`unit_hides_failed_start.py`](../process-tests.md) runs the guest; it needs QEMU and `build_guest.sh`, so it is not in `cases.txt`. Nor is `unit_blocks_restart_on_bad_disk.py` (testops-4). `unit_creates_private_parent.py` and `unit_needs_data_volume.py` use a container.
 
 **Cost.** One flag. One more partial epoch after such a join. The services see the host's `/dev`, although they can open only its pseudo-devices. An edge with a credential whose directory could not be created now runs, but keeps its spool in memory until a restart.

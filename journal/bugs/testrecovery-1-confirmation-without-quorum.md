@@ -16,7 +16,7 @@ Each other shard must have a leader whose catalog has reached the first shard's 
 
 ## Test
 
-`TestConfirmationObjectsToAShardWithoutQuorum`, and `test/finds/operator/confirm_without_quorum.py`.
+`TestConfirmationObjectsToAShardWithoutQuorum`, and [`confirm_without_quorum.py`](../process-tests.md).
 
 ## Cost
 

@@ -16,7 +16,7 @@ Each coordinator reports its shard's highest epoch, and the map starts after the
 
 ## Test
 
-`TestRepeatedMapRetainsTheEpochsOfALaterBackup`, and `test/finds/operator/backdating_overrides_later_backup.py`.
+`TestRepeatedMapRetainsTheEpochsOfALaterBackup`, and [`backdating_overrides_later_backup.py`](../process-tests.md).
 
 ## Cost
 

@@ -16,7 +16,7 @@ While the roster is unconfirmed and the catalog precedes version 3, a change of 
 
 ## Test
 
-`TestUpdateOfAnUnconfirmedRosterNeedsTheThirdFeatureVersion`, and `test/finds/operator/old_backup_misses_undated_update.py`, which repeats the refused update once the member runs.
+`TestUpdateOfAnUnconfirmedRosterNeedsTheThirdFeatureVersion`, and [`old_backup_misses_undated_update.py`](../process-tests.md), which repeats the refused update once the member runs.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The returning shard also sends the token hashes that its changes have replaced. 
 
 ## Test
 
-`TestMergeRepeatsTheRotationOfAChangedEdge`, and `test/finds/operator/merge_drops_rotation.py`.
+`TestMergeRepeatsTheRotationOfAChangedEdge`, and [`merge_drops_rotation.py`](../process-tests.md).
 
 ## Cost
 

@@ -24,7 +24,7 @@ A pull by customer, such as a range of one edge, is `configuration_mismatch` for
 
 ## Test
 
-`TestMergeRetainsTheCountsOfRenumberedCustomers`, and `test/finds/operator/renumbering_loses_customer_counts.py`.
+`TestMergeRetainsTheCountsOfRenumberedCustomers`, and [`renumbering_loses_customer_counts.py`](../process-tests.md).
 
 ## Cost
 

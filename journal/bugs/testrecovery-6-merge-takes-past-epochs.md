@@ -22,7 +22,7 @@ The delay ends at a day or 4 GiB, and a day after the restore once the roster is
 
 ## Test
 
-`TestSummaryFollowsAMoveAfterTheRetention`, and `test/finds/operator/merge_takes_epochs_from_first_shard.py`.
+`TestSummaryFollowsAMoveAfterTheRetention`, and [`merge_takes_epochs_from_first_shard.py`](../process-tests.md).
 
 ## Cost
 

@@ -10,7 +10,7 @@ The tester of the last fixes to late alerts found both. The first is a stated li
 
 **Change.** The rule could miss a flood in that epoch, so the check stays: without it the miss would be silent. The error now names a restart as a cause, and the manual describes the case. Handing the table over to the new process would remove the cause. That was not tried, for lack of time.
 
-**Test.** `test/finds/inputs/pinned_restart_gives_rule_error.py`.
+**Test.** [`pinned_restart_gives_rule_error.py`](../process-tests.md).
 
 ## testrelay-2: a region that was empty for over 30 minutes gains an edge
 
@@ -20,4 +20,4 @@ The tester of the last fixes to late alerts found both. The first is a stated li
 
 **Fix.** `Evaluation.EmptyEpoch` follows the time while the scope is empty, and the gap counts from there. Counting every `ErrEmptyScope` as evaluated, the first idea, would hide an outage of over 30 minutes in which the last edges left. So it advances only while the rule has no such gap.
 
-**Tests.** `TestScopeThatGainsAnEdgeHasAnErrorOnlyAfterAnOutage` and `test/finds/record/emptied_region_gives_rule_error.py`.
+**Tests.** `TestScopeThatGainsAnEdgeHasAnErrorOnlyAfterAnOutage` and [`emptied_region_gives_rule_error.py`](../process-tests.md).

@@ -10,6 +10,6 @@
 
 **Rejected.** Writing `retention` again would replace a raised value once all machines are reissued, which is operator-4.
 
-**Tests.** `TestReissuedMachinesFallBackToTheRetentionOfInit`, `test/finds/operator/reissue_drops_init_retention.py`.
+**Tests.** `TestReissuedMachinesFallBackToTheRetentionOfInit`, [`reissue_drops_init_retention.py`](../process-tests.md).
 
 **Cost.** One configuration key, which 2b44958 does not know. A value that was raised only in the files of 2b44958 must still be repeated in a reissued file, as in that release.

@@ -10,7 +10,7 @@
 
 **Not tried.** Counting received bytes would need no assumed rate, but gRPC delivers only whole messages, so it needs a counter on the connection and a new field in the heartbeat's response.
 
-**Tests.** `TestLeaderWaitsForALargeEntryOnSlowLinks`, `test/finds/operator/slow_link_deposes_leaders.py`. The first version of the Go test proposed more than the simulator's limit of pending bytes, so no entry existed; its check that the leader does give way in the end showed that.
+**Tests.** `TestLeaderWaitsForALargeEntryOnSlowLinks`, [`slow_link_deposes_leaders.py`](../process-tests.md). The first version of the Go test proposed more than the simulator's limit of pending bytes, so no entry existed; its check that the leader does give way in the end showed that.
 
 **Cost.** Behind an MTU black hole, a leader with 1 MiB of uncommitted entries gives way after 31 s, and with larger ones after up to a minute. A message that needs longer than its timeout still causes an election.
 

@@ -14,7 +14,7 @@
 
 **Cost.** One more call in a recovery, of at most 0.5 s if the shard's former members are silent. A leader of release 2b44958 is not recognized.
 
-**Tests.** `TestRestoredShardYieldsToALeaderThatAnotherShardReaches`, and `test/finds/operator/drill_at_retired_address.py`. The script used to miss the bug whenever its answers came from the live coordinator, so it now also fails if the first shard ever lists the drill's address.
+**Tests.** `TestRestoredShardYieldsToALeaderThatAnotherShardReaches`, and [`drill_at_retired_address.py`](../process-tests.md). The script used to miss the bug whenever its answers came from the live coordinator, so it now also fails if the first shard ever lists the drill's address.
 
 ## testreplica-4: the moved machine is reissued last
 
@@ -24,4 +24,4 @@
 
 **Fix.** Step 3 asks for it on every other coordinator.
 
-**Test.** `test/finds/operator/restore_onto_moved_machine.py` follows the manual, and omits the edit with `--skip-peers`.
+**Test.** [`restore_onto_moved_machine.py`](../process-tests.md) follows the manual, and omits the edit with `--skip-peers`.

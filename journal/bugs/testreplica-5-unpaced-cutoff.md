@@ -10,6 +10,6 @@
 
 **Rejected.** Restarting the pace at every first cutoff leaves a healthy shard one epoch behind for good, which the existing test of the pace showed.
 
-**Tests.** `TestCutoffIsPacedOnAMemberThatStartedEmpty`, `test/finds/operator/replaced_leader_unpaced_cutoff.py`.
+**Tests.** `TestCutoffIsPacedOnAMemberThatStartedEmpty`, [`replaced_leader_unpaced_cutoff.py`](../process-tests.md).
 
 **Cost.** None.

@@ -26,7 +26,7 @@ Dating the new edge from the first spooled epoch after the removal is not enough
 The first start was then known only in memory once the edge ran, and `start.yaml` holds for one boot. If the failed starts reached no coordinator,
 and the edge or the host restarted before it did, those epochs stayed complete without it. A host with a credential now stores the epochs of its
 failed starts in `failed-starts.yaml`, and `planRejoin` treats those after the removal like spooled ones. That costs one synced write for each
-epoch of failures. `TestOfflineFailedStartsOfARemovedHostOutlastARestart` and `test/finds/fleet/offline_failed_starts.py` show it.
+epoch of failures. `TestOfflineFailedStartsOfARemovedHostOutlastARestart` and [`offline_failed_starts.py`](../process-tests.md) show it.
 
 Keeping `start.yaml` until a coordinator accepts the credential would not outlast a reboot. Keeping it for the whole boot would make an edge that is
 stopped, removed and started much later missing in between. The time from a boot's last attempt until the host goes down stays unknown, as in K11.

@@ -6,7 +6,7 @@ The tester of the fix of [testtools-7](testtools-7-joins-have-no-budget.md) foun
 
 **Fix.** Under a budget that follows the load, a host gets the weight that meets the targets once the fleet has had a whole epoch of traffic. The record of an epoch's rates marks the hosts whose weights were raised. `status` names them if the target would have been met without their error.
 
-**Tests.** `TestSmallJoinsKeepTheTargetsUnderTheDefaultBudget` (1.6 to 8 times the target before), `TestMissNamesJoiningHostsOnlyIfTheyCausedIt`, and `test/finds/fleet/small_join_misses_target.py`. `TestJoinsWithinTheGrowthKeepTheDefaultBudget` guards the other side: hosts that triple the load take 57% and 77% of the budget.
+**Tests.** `TestSmallJoinsKeepTheTargetsUnderTheDefaultBudget` (1.6 to 8 times the target before), `TestMissNamesJoiningHostsOnlyIfTheyCausedIt`, and [`small_join_misses_target.py`](../process-tests.md). `TestJoinsWithinTheGrowthKeepTheDefaultBudget` guards the other side: hosts that triple the load take 57% and 77% of the budget.
 
 **Cost.** Joins that multiply the fleet's work can pass a budget that follows the load for an epoch or two, as the same load on enrolled edges does. The statistics between shards have one more field. Plans without a declared start, such as all of `steady` and `clients`, take the same path as before.
 

@@ -6,7 +6,7 @@ The tester of the fix of [testtools-7](testtools-7-joins-have-no-budget.md) foun
 
 **Fix.** A joining host whose weight the budget limits gets at least the built-in plan's allowance, within an equal share of the budget. The fleet's solution reserves that, so the other edges' next plans make room. The weights are now 22 and nine of 1,000, and the bounds ±9%.
 
-**Tests.** `TestJoinsIntoASpentBudgetGetAnAllowance` (one and two shards), `test/finds/fleet/late_join_takes_one_sample.py`, and `cold_start_offsets.py 9.6 18.9` for the budget.
+**Tests.** `TestJoinsIntoASpentBudgetGetAnAllowance` (one and two shards), [`late_join_takes_one_sample.py`](../process-tests.md), and `cold_start_offsets.py 9.6 18.9` for the budget.
 
 **Cost.** The limits between shards have one more field. Under a spent budget, the other edges yield up to 3,000 samples/s for each such host until it reports a load. Plans without a declared start reserve nothing. A late host with more load than its allowance covers still samples coarsely for that epoch.
 

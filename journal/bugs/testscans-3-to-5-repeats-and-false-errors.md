@@ -1,6 +1,6 @@
 # testscans-3 to -5: a repeated alert, an unmarked region and a false error
 
-**Found by** the tester of the fixes of late alerts. The scripts are in `test/finds/record`.
+**Found by** the tester of the fixes of late alerts. Its scripts have been [replaced](../process-tests.md).
 
 ## testscans-3: a delivered alert was repeated as a late one
 

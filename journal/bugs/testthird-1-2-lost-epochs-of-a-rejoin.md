@@ -8,7 +8,7 @@ The tester of the second fixes found testthird-2 independently, as testsecond-4:
 | testthird-1 | A host crashed with an undelivered summary, was removed, and started again. Each range over that epoch then had `load_unknown`, and failed any `--min-coverage`. | The host added an ended record, which never has a load, although its removed edge was missing in that epoch. | The request has `removed_edge_id`. The coordinator removes from both ends of its range the epochs in which that edge is missing, and stores nothing if none remains. | `TestEndedJoinOmitsEpochsInWhichItsRemovedEdgeIsMissing` |
 | testthird-2 | With one count left in the token, 1 of 8 running hosts was refused. | The ended record and the new edge raced for that count. | The request for the ended record waits until the join has succeeded, for at most 10 s. | `TestLostEpochsWaitForTheJoinAndNameTheRemovedEdge` |
 
-`test/finds/fleet/rejoin_makes_load_unknown.py` shows both. Waiting without a timeout was rejected: a clone that stays refused would never report its epochs.
+[`rejoin_makes_load_unknown.py`](../process-tests.md) shows both. Waiting without a timeout was rejected: a clone that stays refused would never report its epochs.
 
 ## After the retention
 
@@ -29,7 +29,7 @@ and they weigh it. `TestEndedJoinWeighsAsTheLoadThatItStates`, `TestLostEpochsWa
 The tester of the fixes to pruning and corrections found that the first version stated the last summary, which before a shutdown is typically idle.
 A range with 7.6% of its traffic claimed 99.75%, and passed `--min-coverage 75%`. The request now has the largest totals of its epochs.
 The mean was rejected, since it is too low for a range of only the busy epochs. The share is therefore too low for the quiet ones, and the host reads
-every lost summary once before it joins. `TestLostEpochsWaitForTheJoinAndNameTheRemovedEdge` and `test/finds/fleet/drained_host_weighs_nothing.py` show it.
+every lost summary once before it joins. `TestLostEpochsWaitForTheJoinAndNameTheRemovedEdge` and [`drained_host_weighs_nothing.py`](../process-tests.md) show it.
 
 ## Cost and limits
 

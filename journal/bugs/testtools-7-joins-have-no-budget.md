@@ -6,7 +6,7 @@ The tester of the operator's tools found it. One host joined an empty fleet 8.5 
 
 **Fix.** The hint names a declared start, and the planner keeps an account of the budget that the fixed rates leave. The hosts of one step share half of the rest, so hosts that join one after another cannot spend it twice. Their load is assumed from the region's busiest edge. A fleet is cold until it has had two consecutive epochs with packets, because the first can be a small part of one. Each direction and shard has its own account. This replaces the assumed high forecast, its timer and the equal share on other shards.
 
-**Tests.** `TestJoinsKeepTheBudget` (cold and warm, one and three shards), `TestJoinsKeepTheBudgetInBothDirections`, `TestTargetThatAJoinMissesIsNamed`, `TestDeclaredStartReachesThePlanner`, and `test/finds/fleet/cold_start_offsets.py`, whose epoch now takes 20,479 samples/s. `TestJoinsWithinTheBudgetKeepTheTargets` guards fleet-9.
+**Tests.** `TestJoinsKeepTheBudget` (cold and warm, one and three shards), `TestJoinsKeepTheBudgetInBothDirections`, `TestTargetThatAJoinMissesIsNamed`, `TestDeclaredStartReachesThePlanner`, and [`cold_start_offsets.py`](../process-tests.md), whose epoch now takes 20,479 samples/s. `TestJoinsWithinTheBudgetKeepTheTargets` guards fleet-9.
 
 **Cost.** On the seed 400001 at 4,000 edges, four epochs of `steady` (30.6 M samples and 14.7 MB in the last) and of `clients` (23.9 M and 5.2 MB) are identical. The hint has one more field, and the limits between shards two. Hosts for which the budget has no room miss targets for an epoch or two, as every joining host did in 2b44958. I took that to be rare under the default budget, which was wrong ([testrules-4](testrules-4-small-joins-miss-the-target.md)). A step with such a host solves twice.
 

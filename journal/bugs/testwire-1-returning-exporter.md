@@ -10,6 +10,6 @@ Found by the tester of the edge, as a missed case of [testcore-7](testcore-7-sfl
 
 The tester also read that the discard ran once, and so missed a summary that was being synced, was unreadable, or was not yet spooled. The edge now remembers the result, and applies it to every held summary of an epoch that ended before the copy arrived (`TestEdgeDiscardsSummaryThatIsSpooledAfterTheRestoration`).
 
-**Tests.** `TestLateRestorationNamesTheEpochsThatLackAnExporter`, `TestRestorationMarksTheOpenEpochOfAReturningExporter` and `test/finds/core/replaced_edge_offline.py`.
+**Tests.** `TestLateRestorationNamesTheEpochsThatLackAnExporter`, `TestRestorationMarksTheOpenEpochOfAReturningExporter` and [`replaced_edge_offline.py`](../process-tests.md).
 
 **Cost.** A replaced edge that starts during an outage also loses the epoch of its last exporter's first datagram.

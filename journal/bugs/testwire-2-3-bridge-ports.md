@@ -6,4 +6,4 @@ Found by the tester of the edge, in the fix of [testconnect-12](testconnect-12-b
 
 **testwire-3.** A device came from another namespace and joined an idle bridge, which then had a loss of 300,000 packets. A device that the last reading lacked counted from 0. The tester saw no exact fix, but the kernel's announcement of the device has its counters, and it is down at that time. It now counts from those. If announcements overflow, it counts from 0, which only widens the bound.
 
-**Tests.** `TestAuditIncludesFirstAndLastPortsOfBridge`, `TestAuditOmitsEarlierPacketsOfMovedPort`, and `bridge_first_ports.py` and `bridge_moved_port.py` in `test/finds/inputs`.
+**Tests.** `TestAuditIncludesFirstAndLastPortsOfBridge`, `TestAuditOmitsEarlierPacketsOfMovedPort`, and `bridge_first_ports.py` and `bridge_moved_port.py` (since [replaced](../process-tests.md)).

@@ -8,6 +8,6 @@ Found by the tester of the edge, as a regression of the fix of [testcore-7](test
 
 **Fix.** An awaited exporter is stored without `sender` and `learned_time`, and is loaded as awaited. My first version tested only the time, so a hand-written entry without one no longer enforced its sender (`TestEntryWithoutLearnedTimeEnforcesItsSender`). A new field was rejected, since the previous release would refuse the file.
 
-**Tests.** `TestRestoredExporterMayChangeItsSenderAfterARestart` and `test/finds/core/awaited_exporter_after_restart.py`.
+**Tests.** `TestRestoredExporterMayChangeItsSenderAfterARestart` and [`awaited_exporter_after_restart.py`](../process-tests.md).
 
 An exporter on the replaced machine itself that gets a new agent address is, to the edge, a stopped one beside a new one. The edge is missing until the operator retires the old one.

@@ -8,4 +8,4 @@ Found by the tester of the edge.
 
 **Fix.** Another goroutine writes the newest configuration. It [also writes the customer maps](core-6-edge-disk.md#a-disk-that-hangs).
 
-**Tests.** `TestAddressesChangeWhileAWriteHangs` and `test/finds/core/hung_disk_move.py`.
+**Tests.** `TestAddressesChangeWhileAWriteHangs` and [`hung_disk_move.py`](../process-tests.md).

@@ -8,7 +8,7 @@
 
 **Fix.** Equal interfaces show no direction, as on a one-armed router. `sampled_direction` decides, or the port's other samples; otherwise the sample is loss by `unknown_direction`.
 
-**Tests.** `TestSampleWithoutInterfacesShowsNoDirection` and `test/finds/inputs/pmacct_direction.py`.
+**Tests.** `TestSampleWithoutInterfacesShowsNoDirection` and [`pmacct_direction.py`](../process-tests.md).
 
 **Cost.** An agent that samples only ingress and states the device at both ends was right by chance, and now needs `sampled_direction: ingress`. Its samples cannot be told from those of pmacct's default.
 
@@ -16,4 +16,4 @@
 
 I had treated two unknown interfaces the same way, on the guess that no common agent sends them. The tester of this change read in hsflowd's source that it does, for each received broadcast or multicast, and showed with constructed datagrams that one such sample degraded both directions of a healthy host.
 
-Such a sample is ingress again, unless `sampled_direction` says otherwise. Requiring other samples that name the port was not chosen: a mirror port has none. An agent that states no interface for sent packets would still count them as ingress without that setting; none is known. The cases about hosts in `TestCountsEachPacketOnceInOneDirection` and `test/finds/inputs/hsflowd_received_multicast.py` show it.
+Such a sample is ingress again, unless `sampled_direction` says otherwise. Requiring other samples that name the port was not chosen: a mirror port has none. An agent that states no interface for sent packets would still count them as ingress without that setting; none is known. The cases about hosts in `TestCountsEachPacketOnceInOneDirection` and [`hsflowd_received_multicast.py`](../process-tests.md) show it.

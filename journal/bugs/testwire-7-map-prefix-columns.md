@@ -12,7 +12,7 @@ The tester suggested refusing every prefix that does not contain the row's. That
 
 The tester of this change (testlinks-4, `map_column_forms.py`) found my first version wrong in both directions. It missed lists in brackets and exclusions after a word, and it took each bare address in a list for a prefix, which refused a parent's range and a list of resolvers. I then counted only a list's prefixes without host bits; [testcatch-2](testcatch-2-map-lists.md) corrected that.
 
-**Tests.** `TestColumnThatAddsOrExcludesPrefixesIsRefused` and `test/finds/inputs/map_ignores_prefix_columns.py`.
+**Tests.** `TestColumnThatAddsOrExcludesPrefixesIsRefused` and [`map_ignores_prefix_columns.py`](../process-tests.md).
 
 **Cost.** A transfer network under a header such as `Peer IPv4` is refused too, with a message that says to rename the column. The rule stays a list of English words, so a column under another header, such as `Routes`, is still ignored. So is a second range, a second network with a netmask, or a list of bare addresses, since an inventory has the same for parents and resolvers. `TestKnownBugFurtherPrefixesAreIgnoredInSomeColumns` shows these.
 

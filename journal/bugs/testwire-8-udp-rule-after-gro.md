@@ -8,7 +8,7 @@
 
 **Fix.** Both now include UDP, apart from later fragments. A term that few sources separate as well omits its length.
 
-**Tests.** The case `own-port` of `TestRuleForFewSourcesDropsMergedSegments`, and `test/finds/inputs/udp_rule_after_gro.py`.
+**Tests.** The case `own-port` of `TestRuleForFewSourcesDropsMergedSegments`, and [`udp_rule_after_gro.py`](../process-tests.md).
 
 **Cost.** A second search for a UDP term with a length. Every UDP table with a length has the warning, also on a host that merges no UDP, since the coordinator does not know the sockets' options.
 

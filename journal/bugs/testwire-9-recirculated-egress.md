@@ -14,7 +14,7 @@
 | Add it to the ambiguous packets | A firewalled bridge would have a complete total of nearly 0, and nothing would name the cause. |
 | Compare every port's counters | They are late, and have a tolerance of 10%. |
 
-**Tests.** The cases about recirculation in `TestCountsEachPacketOnceInOneDirection`, and `test/finds/inputs/ovs_conntrack_egress.py`.
+**Tests.** The cases about recirculation in `TestCountsEachPacketOnceInOneDirection`, and [`ovs_conntrack_egress.py`](../process-tests.md).
 
 **Cost.** The egress of a bridge that really drops packets is degraded too, and a dropped flood can fire the loss alert of an egress rule. The two kinds of sample are the same bytes, so no fix is possible. `TestLimitDropsOfABridgeDegradeItsEgress` shows it.
 
