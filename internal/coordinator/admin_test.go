@@ -19,6 +19,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -32,17 +33,16 @@ func (n *testNode) forwardChange(methodName string, value any) (deliverCopy func
 	t := n.cluster.t
 	client := peer.NewClient(n.dialPeers().NewTransport(n.config.Peer.Listen))
 	version := must(client.ReadCatalogVersion(t.Context(), &emptypb.Empty{})).Version
-	request := &peerpb.ChangeRequest{BaseVersion: version, Value: must(peer.EncodeJSON(value, nil))}
 	deliverCopy = func() (err error) {
 		switch methodName {
 		case "SetContract":
-			_, err = client.CommitContract(t.Context(), request)
+			_, err = peercall.CommitContract.Call(t.Context(), client, peercall.Change[contract.Contract]{BaseVersion: version, Value: value.(contract.Contract)})
 		case "SetCustomers":
-			_, err = client.CommitCustomers(t.Context(), &peerpb.CustomersRequest{BaseVersion: version, Csv: value.([]byte)})
+			_, err = peercall.CommitCustomers.Call(t.Context(), client, &peerpb.CustomersRequest{BaseVersion: version, Csv: value.([]byte)})
 		case "RemoveEdges":
-			_, err = client.CommitRemoval(t.Context(), request)
+			_, err = peercall.CommitRemoval.Call(t.Context(), client, peercall.Change[[]string]{BaseVersion: version, Value: value.([]string)})
 		case "AddEdges":
-			_, err = client.CommitEnrollment(t.Context(), request)
+			_, err = peercall.CommitEnrollment.Call(t.Context(), client, peercall.Change[[]api.NewEdge]{BaseVersion: version, Value: value.([]api.NewEdge)})
 		}
 		return err
 	}

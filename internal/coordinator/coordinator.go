@@ -34,7 +34,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // Options holds the dependencies of Run. Each may be nil.
@@ -85,10 +84,8 @@ type coordinator struct {
 // alertService gives an embedded field another name than that of planning.Service.
 type alertService = *alerting.Service
 
-// handlers implements peerpb.CoordinatorServer and api.Backend, each method by one of its parts.
+// handlers implements api.Backend and, through peerServer, peerpb.CoordinatorServer, each method by one of its parts.
 type handlers struct {
-	// With this in place of UnimplementedCoordinatorServer, a method without a handler does not compile.
-	peerpb.UnsafeCoordinatorServer
 	*router.Router
 	*epochs.Loads
 	*planning.Service
@@ -219,7 +216,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			Authority: string(secrets.authority), Query: reads.Query, ReadAlerts: alerts.Manager.State,
 		}),
 	}
-	self.Local = peer.NewLocalTransport(parts)
+	self.Local = peer.NewLocalTransport(peerServer{handlers: parts})
 	return &coordinator{
 		config:   config,
 		secrets:  secrets,

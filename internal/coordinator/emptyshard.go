@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 )
 
@@ -45,10 +46,10 @@ func fetchShard(ctx context.Context, pool *peer.Pool, address string, number int
 	ctx, cancel := context.WithTimeout(ctx, 2*member.RemoteTimeout)
 	defer cancel()
 	state, err := member.NewActivationClient(pool, "", address, nil).DescribeMember(ctx, &emptypb.Empty{})
-	shards, err := peer.DecodeJSON[[]catalog.Shard](state.GetShardMap(), err)
 	if err != nil {
 		return catalog.Shard{}, err
 	}
+	shards := peercall.DecodeShards(state.ShardMap)
 	index := slices.IndexFunc(shards, func(shard catalog.Shard) bool { return shard.Number == number && len(shard.Members) > 0 })
 	if index < 0 {
 		return catalog.Shard{}, fmt.Errorf("coordinator %s at %s does not know shard %d", state.Name, address, number)

@@ -104,7 +104,7 @@ func (c *coordinator) newPeerServer() *grpc.Server {
 		grpc.ChainUnaryInterceptor(peer.EncodeErrors, peer.ReceiveActor, c.member.AdmitCall), grpc.ChainStreamInterceptor(c.auditBackups),
 		grpc.UnknownServiceHandler(peer.RefuseUnknownService))...)
 	c.member.Node.Register(server, c.member.ReadClock)
-	peerpb.RegisterCoordinatorServer(server, c.handlers)
+	peerpb.RegisterCoordinatorServer(server, peerServer{handlers: c.handlers})
 	return server
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
@@ -41,7 +40,7 @@ func TestCustomerUploadDoesNotBlockJoins(t *testing.T) {
 		testkit.WaitUntil(t, func() error { _, err := self.ReadState(ctx); return err })
 
 		var admin *catalogsync.Admin
-		join := must(peer.EncodeJSON(catalog.Join{JoinTokenHash: pki.HashToken(token.Token), Name: "host", TokenHash: pki.HashToken("host")}, nil))
+		join := catalog.Join{JoinTokenHash: pki.HashToken(token.Token), Name: "host", TokenHash: pki.HashToken("host")}
 		syncer := catalogsync.NewSyncer(catalogsync.Dependencies{
 			Store: self.Store, Logger: self.Logger, Replica: self.Node, Clock: self, Log: self, Peers: self, Features: self, Activity: self,
 		}, catalogsync.NewCustomerCache(self.Store))

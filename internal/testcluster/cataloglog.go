@@ -10,6 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -55,7 +56,7 @@ func (n *Node) ReadCatalogLog() (log CatalogLog, _ error) {
 	ctx, cancel := context.WithTimeout(n.cluster.t.Context(), 10*time.Millisecond)
 	defer cancel()
 	for request := (&peerpb.CatalogVersion{FeatureVersion: catalog.FeatureVersion}); ; {
-		changes, err := peer.DecodeJSON[[]catalog.Change](source.ReadChanges(ctx, request))
+		changes, err := peercall.ReadChanges.Call(ctx, source, request)
 		if err != nil || len(changes) == 0 {
 			return log, err
 		}

@@ -121,8 +121,8 @@ type CoordinatorClient interface {
 	SealShard(ctx context.Context, in *Seal, opts ...grpc.CallOption) (*MemberState, error)
 	// AdoptCatalog copies the changes that another shard has.
 	AdoptCatalog(ctx context.Context, in *Adoption, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// CommitActivation takes a catalogsync.activationCommit. Only the first shard serves it.
-	CommitActivation(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*ActivationReply, error)
+	// CommitActivation adds the activation to the catalog. Only the first shard serves it.
+	CommitActivation(ctx context.Context, in *ActivationCommit, opts ...grpc.CallOption) (*ActivationReply, error)
 	// RegisterShard adds a catalog.Shard to the shard map, or updates its addresses.
 	RegisterShard(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CommitEnrollment takes []api.NewEdge, and returns []api.Enrollment.
@@ -167,7 +167,7 @@ type CoordinatorClient interface {
 	CommitCustomers(ctx context.Context, in *CustomersRequest, opts ...grpc.CallOption) (*JSON, error)
 	// ConfigureAlerts takes an alert.ConfigChange. Before feature version 4, only the first shard's leader serves it.
 	ConfigureAlerts(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// ListFirings takes an alert.FiringQuery, and returns []alert.Alert.
+	// ListFirings takes an alert.FiringQuery, and returns []peercall.Firing.
 	ListFirings(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
 	ReadBlob(ctx context.Context, in *BlobName, opts ...grpc.CallOption) (*Blob, error)
 	// WriteBlob fails with a conflict unless the stored version is one below the blob's.
@@ -366,7 +366,7 @@ func (c *coordinatorClient) AdoptCatalog(ctx context.Context, in *Adoption, opts
 	return out, nil
 }
 
-func (c *coordinatorClient) CommitActivation(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*ActivationReply, error) {
+func (c *coordinatorClient) CommitActivation(ctx context.Context, in *ActivationCommit, opts ...grpc.CallOption) (*ActivationReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ActivationReply)
 	err := c.cc.Invoke(ctx, Coordinator_CommitActivation_FullMethodName, in, out, cOpts...)
@@ -891,8 +891,8 @@ type CoordinatorServer interface {
 	SealShard(context.Context, *Seal) (*MemberState, error)
 	// AdoptCatalog copies the changes that another shard has.
 	AdoptCatalog(context.Context, *Adoption) (*emptypb.Empty, error)
-	// CommitActivation takes a catalogsync.activationCommit. Only the first shard serves it.
-	CommitActivation(context.Context, *JSON) (*ActivationReply, error)
+	// CommitActivation adds the activation to the catalog. Only the first shard serves it.
+	CommitActivation(context.Context, *ActivationCommit) (*ActivationReply, error)
 	// RegisterShard adds a catalog.Shard to the shard map, or updates its addresses.
 	RegisterShard(context.Context, *JSON) (*emptypb.Empty, error)
 	// CommitEnrollment takes []api.NewEdge, and returns []api.Enrollment.
@@ -937,7 +937,7 @@ type CoordinatorServer interface {
 	CommitCustomers(context.Context, *CustomersRequest) (*JSON, error)
 	// ConfigureAlerts takes an alert.ConfigChange. Before feature version 4, only the first shard's leader serves it.
 	ConfigureAlerts(context.Context, *JSON) (*emptypb.Empty, error)
-	// ListFirings takes an alert.FiringQuery, and returns []alert.Alert.
+	// ListFirings takes an alert.FiringQuery, and returns []peercall.Firing.
 	ListFirings(context.Context, *JSON) (*JSON, error)
 	ReadBlob(context.Context, *BlobName) (*Blob, error)
 	// WriteBlob fails with a conflict unless the stored version is one below the blob's.
@@ -1038,7 +1038,7 @@ func (UnimplementedCoordinatorServer) SealShard(context.Context, *Seal) (*Member
 func (UnimplementedCoordinatorServer) AdoptCatalog(context.Context, *Adoption) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdoptCatalog not implemented")
 }
-func (UnimplementedCoordinatorServer) CommitActivation(context.Context, *JSON) (*ActivationReply, error) {
+func (UnimplementedCoordinatorServer) CommitActivation(context.Context, *ActivationCommit) (*ActivationReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method CommitActivation not implemented")
 }
 func (UnimplementedCoordinatorServer) RegisterShard(context.Context, *JSON) (*emptypb.Empty, error) {
@@ -1459,7 +1459,7 @@ func _Coordinator_AdoptCatalog_Handler(srv interface{}, ctx context.Context, dec
 }
 
 func _Coordinator_CommitActivation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(JSON)
+	in := new(ActivationCommit)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -1471,7 +1471,7 @@ func _Coordinator_CommitActivation_Handler(srv interface{}, ctx context.Context,
 		FullMethod: Coordinator_CommitActivation_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).CommitActivation(ctx, req.(*JSON))
+		return srv.(CoordinatorServer).CommitActivation(ctx, req.(*ActivationCommit))
 	}
 	return interceptor(ctx, in, info, handler)
 }

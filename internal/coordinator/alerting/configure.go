@@ -10,9 +10,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/errortype"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // ruleLog implements alert.RuleLog.
@@ -31,10 +30,7 @@ func (l ruleLog) SendChange(ctx context.Context, change alert.ConfigChange) erro
 		}
 		client = l.peers.CallMembers(catalog.FirstShard)
 	}
-	request, err := peer.EncodeJSON(change, nil)
-	if err == nil {
-		_, err = client.ConfigureAlerts(ctx, request)
-	}
+	_, err := peercall.ConfigureAlerts.Call(ctx, client, change)
 	return err
 }
 
@@ -42,12 +38,12 @@ func (l ruleLog) CommitRules(ctx context.Context, prepare func(catalog.AlertRule
 	return l.syncer.CommitAlertRules(ctx, prepare)
 }
 
-// ConfigureAlerts implements peerpb.CoordinatorServer. Before feature version 4 the rules are in the state, which only the leader writes.
-func (s *Service) ConfigureAlerts(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
+// ConfigureAlerts serves peercall.ConfigureAlerts. Before feature version 4 the rules are in the state, which only the leader writes.
+func (s *Service) ConfigureAlerts(ctx context.Context, change alert.ConfigChange) (*emptypb.Empty, error) {
 	if s.shard != catalog.FirstShard || !s.replica.IsLeader() && s.features.CheckClusterFeatures(catalog.FourthFeatureVersion) != nil {
 		return nil, fmt.Errorf("%w of the first shard", errortype.ErrNotLeader)
 	}
-	change, err := peer.DecodeJSON[alert.ConfigChange](request, s.activity.CheckActive())
+	err := s.activity.CheckActive()
 	if err == nil {
 		err = s.Manager.ApplyConfig(ctx, change)
 	}

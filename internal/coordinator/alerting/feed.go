@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -85,8 +86,7 @@ func (s *shardFeeds) ListRevisions(ctx context.Context, first, last traffic.Epoc
 			defer cancel()
 			request := &peerpb.EpochRange{First: int64(first), Last: int64(last)}
 			// On a slow link, revisionsTimeout leaves no time to ask a former leader first.
-			reply, err := s.peers.ReadShard(number).ReadRevisions(ctx, request, s.peers.OrderLeaderFirst(number))
-			revisions, _ := peer.DecodeJSON[map[traffic.Epoch]uint64](reply, err)
+			revisions, _ := peercall.ReadRevisions.Call(ctx, s.peers.ReadShard(number), request, s.peers.OrderLeaderFirst(number))
 			mutex.Lock()
 			defer mutex.Unlock()
 			for epoch, revision := range revisions {
@@ -101,11 +101,11 @@ func (s *shardFeeds) ListRevisions(ctx context.Context, first, last traffic.Epoc
 	return listed
 }
 
-// ReadRevisions implements peerpb.CoordinatorServer. A follower forwards it: one that lags would hide
+// ReadRevisions serves peercall.ReadRevisions. A follower forwards it: one that lags would hide
 // the late summaries, and a barrier on a slow link could take longer than revisionsTimeout.
-func (s *Service) ReadRevisions(ctx context.Context, request *peerpb.EpochRange) (*peerpb.JSON, error) {
+func (s *Service) ReadRevisions(ctx context.Context, request *peerpb.EpochRange) (map[traffic.Epoch]uint64, error) {
 	if !s.replica.IsLeader() {
-		return callOwnLeader(s.peers, s.shard).ReadRevisions(ctx, request)
+		return peercall.ReadRevisions.Call(ctx, callOwnLeader(s.peers, s.shard), request)
 	}
 	s.contactTime.Store(new(time.Now()))
 	state := s.store.State()
@@ -115,7 +115,7 @@ func (s *Service) ReadRevisions(ctx context.Context, request *peerpb.EpochRange)
 			revisions[entry.Epoch] = entry.Revision()
 		}
 	}
-	return peer.EncodeJSON(revisions, nil)
+	return revisions, nil
 }
 
 // callOwnLeader returns the client with which a follower forwards a call, since its caller may have no link to the leader.

@@ -10,9 +10,8 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 const (
@@ -67,33 +66,34 @@ func (s firingHistory) StoreFirings(ctx context.Context, alerts []alert.Alert, v
 
 // ReadFirings implements alert.History.
 func (s firingHistory) ReadFirings(ctx context.Context, selection alert.FiringQuery) ([]alert.Alert, error) {
-	request, err := peer.EncodeJSON(selection, nil)
+	firings, err := peercall.ListFirings.Call(ctx, s.peers.ReadShard(catalog.FirstShard), selection)
 	if err != nil {
 		return nil, err
 	}
-	return peer.DecodeJSON[[]alert.Alert](s.peers.ReadShard(catalog.FirstShard).ListFirings(ctx, request))
+	var alerts []alert.Alert
+	for _, firing := range firings {
+		if firing.Evidence != nil {
+			if err := json.Unmarshal(firing.Evidence, &firing.Alert.Evidence); err != nil {
+				return nil, fmt.Errorf("decode the evidence of firing %s: %w", firing.ID, err)
+			}
+		}
+		alerts = append(alerts, firing.Alert)
+	}
+	return alerts, nil
 }
 
-// ListFirings implements peerpb.CoordinatorServer.
-func (s firingHistory) ListFirings(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
-	selection, err := peer.DecodeJSON[alert.FiringQuery](request, nil)
-	if err == nil {
-		_, err = s.log.ReadState(ctx)
-	}
+// ListFirings serves peercall.ListFirings.
+func (s firingHistory) ListFirings(ctx context.Context, selection alert.FiringQuery) ([]peercall.Firing, error) {
+	_, err := s.log.ReadState(ctx)
 	if err == nil && len(selection.IDs) == 0 {
 		selection.IDs, err = s.selectIDs(selection)
 	}
 	if err != nil {
 		return nil, err
 	}
-	// The evidence is most of a record, and is passed on without decoding.
-	type record struct {
-		alert.Alert
-		Evidence json.RawMessage `json:"evidence,omitempty"`
-	}
-	var records []record
+	var records []peercall.Firing
 	for _, id := range selection.IDs {
-		var found record
+		var found peercall.Firing
 		data, err := s.store.ReadFiring(id)
 		if data != nil {
 			found.Evidence, err = s.store.ReadFiring(id + evidenceSuffix)
@@ -104,7 +104,7 @@ func (s firingHistory) ListFirings(ctx context.Context, request *peerpb.JSON) (*
 			return nil, err
 		}
 	}
-	return peer.EncodeJSON(records, nil)
+	return records, nil
 }
 
 func (s firingHistory) selectIDs(selection alert.FiringQuery) (ids []string, _ error) {

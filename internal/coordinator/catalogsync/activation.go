@@ -12,7 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -22,15 +22,6 @@ import (
 
 // This file turns copies into active shards: seal, adopt, commit. Any coordinator can drive
 // those steps, and each can be repeated after a failure. See journal/activation.md.
-
-// activationCommit is the request of CommitActivation.
-type activationCommit struct {
-	Restored []catalog.RestoredShard `json:"restored"`
-	// Shards has the present addresses of every shard.
-	Shards []catalog.Shard `json:"shards"`
-	// AdoptedVersion is that of the longest log.
-	AdoptedVersion uint64 `json:"adopted_version"`
-}
 
 // ActivateShards implements api.Admin.
 func (a *Admin) ActivateShards(ctx context.Context, request api.ActivationRequest, isDryRun bool) (api.Activation, error) {
@@ -92,15 +83,11 @@ func (s *Syncer) executePlan(ctx context.Context, plan activationPlan) (*peerpb.
 	if err := s.adoptLog(ctx, first, source, source.CatalogVersion); err != nil {
 		return nil, err
 	}
-	commit := activationCommit{Restored: plan.describeRestored(), AdoptedVersion: source.CatalogVersion}
+	commit := peercall.ActivationCommit{Restored: plan.describeRestored(), AdoptedVersion: source.CatalogVersion}
 	for _, leader := range plan.listLeaders() {
 		commit.Shards = append(commit.Shards, leader.ownShard())
 	}
-	request, err := peer.EncodeJSON(commit, nil)
-	if err != nil {
-		return nil, err
-	}
-	committed, err := s.callMember(first).CommitActivation(ctx, request)
+	committed, err := peercall.CommitActivation.Call(ctx, s.callMember(first), commit)
 	if err != nil {
 		return nil, err
 	}
@@ -129,8 +116,8 @@ func (s *Syncer) sealShards(ctx context.Context, plan activationPlan) (activatio
 				return newConflict("shard %d is a read-only copy: %s", leader.Shard, state.Retirement)
 			}
 			state.Address = leader.Address
-			sealed[leader.Shard], err = decodeMember(state)
-			return err
+			sealed[leader.Shard] = decodeMember(state)
+			return nil
 		})
 	}
 	if err := calls.Wait(); err != nil {
@@ -191,12 +178,8 @@ func (s *Syncer) AdoptCatalog(ctx context.Context, request *peerpb.Adoption) (*e
 	return &emptypb.Empty{}, nil
 }
 
-// CommitActivation implements peerpb.CoordinatorServer.
-func (s *Syncer) CommitActivation(ctx context.Context, request *peerpb.JSON) (*peerpb.ActivationReply, error) {
-	commit, err := peer.DecodeJSON[activationCommit](request, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitActivation serves peercall.CommitActivation.
+func (s *Syncer) CommitActivation(ctx context.Context, commit peercall.ActivationCommit) (*peerpb.ActivationReply, error) {
 	current, err := s.commitVersionedChange(ctx, func(state *store.State) (catalog.Change, error) { return s.prepareActivation(state, commit) })
 	if err != nil {
 		return nil, err
@@ -208,7 +191,7 @@ func (s *Syncer) CommitActivation(ctx context.Context, request *peerpb.JSON) (*p
 	return reply, nil
 }
 
-func (s *Syncer) prepareActivation(state *store.State, commit activationCommit) (catalog.Change, error) {
+func (s *Syncer) prepareActivation(state *store.State, commit peercall.ActivationCommit) (catalog.Change, error) {
 	current, restored := state.Catalog, slices.Clone(commit.Restored)
 	if state.Recovery == nil {
 		if err := s.activity.CheckActive(); err != nil {
@@ -234,6 +217,6 @@ func (s *Syncer) prepareActivation(state *store.State, commit activationCommit) 
 
 // hasForwardedJoins reports whether report is from a leader whose shard has no pending join.
 func hasForwardedJoins(report *peerpb.Report) bool {
-	hosts, err := peer.DecodeJSON[[]api.UnenrolledHost](report.UnenrolledHosts, nil)
+	hosts, err := peercall.UnenrolledHosts.Decode(report.UnenrolledHosts)
 	return err == nil && report.State == "leader" && !slices.ContainsFunc(hosts, func(host api.UnenrolledHost) bool { return host.State == api.HostPending })
 }

@@ -67,7 +67,7 @@ func (s survey) chooseLeader(number int) (chosen surveyedMember, _ error) {
 	if chosen.MemberState == nil {
 		return chosen, nil
 	}
-	for _, other := range slices.Concat(s.members, s.witnessed) {
+	for _, other := range slices.Concat(s.members, s.indirectMembers) {
 		switch {
 		case int(other.Shard) != number || other.Generation == chosen.Generation:
 		case !isCandidate(other) && other.IsRestored && other.Generation > chosen.Generation:

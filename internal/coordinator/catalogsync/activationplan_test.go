@@ -54,7 +54,7 @@ func TestPlanRefusesWhatCouldForkTheCatalog(t *testing.T) {
 			newLeader(0, 5), newLeader(1, 5, restored, func(m *surveyedMember) { m.IsLeader = false }), newLeader(2, 5, restored),
 		}}, errortype.ErrNotReady, "shard 1 has no leader"},
 		"a live leader": {1, survey{members: members{newLeader(0, 5, restored), newLeader(0, 6)}}, errortype.ErrConflict, "live data"},
-		"a leader that only another reaches": {1, survey{members: members{newLeader(0, 5, restored)}, witnessed: members{newLeader(0, 6)}},
+		"a leader that only another reaches": {1, survey{members: members{newLeader(0, 5, restored)}, indirectMembers: members{newLeader(0, 6)}},
 			errortype.ErrConflict, "live data"},
 		"two copies": {1, survey{members: members{newLeader(0, 5, restored), newLeader(0, 5, markRestored(11))}}, errortype.ErrConflict, "different copies"},
 		"a discarded backup of the first shard": {2, survey{members: members{newLeader(0, 6, restored), newLeader(1, 101, recovered, active)}},

@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -68,20 +69,19 @@ func (a *Admin) readBaseVersion(ctx context.Context) (uint64, error) {
 	return min(version, api.FindBaseVersion(ctx)), err
 }
 
-func (a *Admin) newChangeRequest(ctx context.Context, value any) (*peerpb.ChangeRequest, error) {
+func newChange[Value any](ctx context.Context, a *Admin, value Value) (peercall.Change[Value], error) {
 	version, err := a.readBaseVersion(ctx)
-	encoded, err := peer.EncodeJSON(value, err)
-	return &peerpb.ChangeRequest{BaseVersion: version, Value: encoded}, err
+	return peercall.Change[Value]{BaseVersion: version, Value: value}, err
 }
 
 // AddEdges implements api.Admin. After it returns, no shard answers as complete without an edge that it has dated back.
 func (a *Admin) AddEdges(ctx context.Context, edges []api.NewEdge) ([]api.Enrollment, error) {
-	request, err := a.newChangeRequest(ctx, edges)
+	request, err := newChange(ctx, a, edges)
 	if err != nil {
 		return nil, err
 	}
 	epoch := a.syncer.readCurrentEpoch()
-	enrollments, err := peer.DecodeJSON[[]api.Enrollment](a.committer.CommitEnrollment(ctx, request))
+	enrollments, err := peercall.CommitEnrollment.Call(ctx, a.committer, request)
 	for index, enrollment := range enrollments {
 		// An edge with an ID is one that a recovery has lost, and until its confirmation every answer is marked.
 		if enrollment.FirstEpoch <= epoch && edges[index].ID == 0 {
@@ -92,12 +92,9 @@ func (a *Admin) AddEdges(ctx context.Context, edges []api.NewEdge) ([]api.Enroll
 	return enrollments, err
 }
 
-// CommitEnrollment implements peerpb.CoordinatorServer.
-func (a *Admin) CommitEnrollment(ctx context.Context, request *peerpb.ChangeRequest) (*peerpb.JSON, error) {
-	edges, err := peer.DecodeJSON[[]api.NewEdge](request.Value, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitEnrollment serves peercall.CommitEnrollment.
+func (a *Admin) CommitEnrollment(ctx context.Context, request peercall.Change[[]api.NewEdge]) ([]api.Enrollment, error) {
+	edges := request.Value
 	requested, layers := make([]catalog.Edge, len(edges)), make([]traffic.Layer, len(edges))
 	for index, edge := range edges {
 		layers[index] = edge.Layer
@@ -142,7 +139,7 @@ func (a *Admin) CommitEnrollment(ctx context.Context, request *peerpb.ChangeRequ
 	for index, edge := range edges {
 		enrollments[index] = a.describeEnrollment(current, edge.Name)
 	}
-	return peer.EncodeJSON(enrollments, nil)
+	return enrollments, nil
 }
 
 func (a *Admin) describeEnrollment(current *catalog.Catalog, name string) api.Enrollment {
@@ -166,7 +163,7 @@ func convertUpdates(updates []api.EdgeUpdate) []catalog.Update {
 
 // UpdateEdges implements api.Admin. It waits until the update can apply from the next epoch.
 func (a *Admin) UpdateEdges(ctx context.Context, updates []api.EdgeUpdate) ([]api.Enrollment, error) {
-	request, err := a.newChangeRequest(ctx, updates)
+	request, err := newChange(ctx, a, updates)
 	if err != nil {
 		return nil, err
 	}
@@ -175,15 +172,12 @@ func (a *Admin) UpdateEdges(ctx context.Context, updates []api.EdgeUpdate) ([]ap
 	if delay := (current.FindUpdateEpoch(updated) - 1).Start().Sub(a.clock.ReadClock()); delay > 0 && delay < maxUpdateDelay {
 		wait.Sleep(ctx, delay+traffic.ClockTolerance)
 	}
-	return peer.DecodeJSON[[]api.Enrollment](a.committer.CommitUpdate(ctx, request))
+	return peercall.CommitUpdate.Call(ctx, a.committer, request)
 }
 
-// CommitUpdate implements peerpb.CoordinatorServer.
-func (a *Admin) CommitUpdate(ctx context.Context, request *peerpb.ChangeRequest) (*peerpb.JSON, error) {
-	updates, err := peer.DecodeJSON[[]api.EdgeUpdate](request.Value, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitUpdate serves peercall.CommitUpdate.
+func (a *Admin) CommitUpdate(ctx context.Context, request peercall.Change[[]api.EdgeUpdate]) ([]api.Enrollment, error) {
+	updates := request.Value
 	current, err := a.syncer.commitFenced(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		updated, err := current.PrepareUpdate(convertUpdates(updates))
 		if epoch := current.FindUpdateEpoch(updated); epoch > a.syncer.readCurrentEpoch()+1 {
@@ -198,17 +192,13 @@ func (a *Admin) CommitUpdate(ctx context.Context, request *peerpb.ChangeRequest)
 	for index, update := range updates {
 		enrollments[index] = a.describeEnrollment(current, update.Name)
 	}
-	return peer.EncodeJSON(enrollments, nil)
+	return enrollments, nil
 }
 
 // SetContract implements api.Admin.
 func (a *Admin) SetContract(ctx context.Context, proposed contract.Contract, options api.ContractOptions) (api.ContractChange, error) {
 	if key, err := proposed.FindFourthVersionKey(), a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); key != "" && err != nil {
 		return api.ContractChange{}, fmt.Errorf("%s: %w", key, err)
-	}
-	encoded, err := peer.EncodeJSON(proposed, nil)
-	if err != nil {
-		return api.ContractChange{}, err
 	}
 	current, err := a.syncer.ReadCatalog(ctx)
 	if err == nil {
@@ -217,16 +207,16 @@ func (a *Admin) SetContract(ctx context.Context, proposed contract.Contract, opt
 	if err != nil {
 		return api.ContractChange{}, convertCatalogError(err)
 	}
-	change, err := peer.DecodeJSON[api.ContractChange](a.peers.CallLeader(current.FindPlanningShard(query.FindLayer(ctx))).CompareContract(ctx, encoded))
+	change, err := peercall.CompareContract.Call(ctx, a.peers.CallLeader(current.FindPlanningShard(query.FindLayer(ctx))), proposed)
 	if err != nil || options.IsDryRun {
 		return change, err
 	}
-	request, err := a.newChangeRequest(ctx, proposed)
+	request, err := newChange(ctx, a, proposed)
 	if err != nil {
 		return change, err
 	}
 	request.BaseDigest = options.BaseDigest
-	first, err := a.committer.CommitContract(ctx, request)
+	first, err := peercall.CommitContract.Call(ctx, a.committer, request)
 	change.FirstEpoch = traffic.Epoch(first.GetEpoch())
 	return change, err
 }
@@ -235,12 +225,9 @@ func (a *Admin) SetContract(ctx context.Context, proposed contract.Contract, opt
 // take up to allocator.PlanInterval each, and the time before a boundary at which an edge fixes its rate.
 const contractLeadTime = time.Second
 
-// CommitContract implements peerpb.CoordinatorServer.
-func (a *Admin) CommitContract(ctx context.Context, request *peerpb.ChangeRequest) (*peerpb.Epoch, error) {
-	proposed, err := peer.DecodeJSON[contract.Contract](request.Value, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitContract serves peercall.CommitContract.
+func (a *Admin) CommitContract(ctx context.Context, request peercall.Change[contract.Contract]) (*peerpb.Epoch, error) {
+	proposed := request.Value
 	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		newest, _ := current.NewestContract()
 		if reflect.DeepEqual(newest, proposed) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -83,7 +83,7 @@ func (s *Syncer) copyChanges(ctx context.Context, source peerpb.CoordinatorClien
 // fetchChanges returns a page of the changes of source that follow version.
 func (s *Syncer) fetchChanges(ctx context.Context, source peerpb.CoordinatorClient, version uint64) ([]catalog.Change, error) {
 	request := &peerpb.CatalogVersion{Version: version, FeatureVersion: uint32(s.store.State().FeatureVersion)}
-	return peer.DecodeJSON[[]catalog.Change](source.ReadChanges(ctx, request))
+	return peercall.ReadChanges.Call(ctx, source, request)
 }
 
 func (s *Syncer) proposeCopy(ctx context.Context, seal uint64, changes []catalog.Change) error {

@@ -11,7 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -62,25 +62,25 @@ func (a *Admin) SetCustomers(ctx context.Context, csv []byte, options api.Custom
 		}
 		request.FirstEpoch = new(int64(traffic.EpochAt(options.Since)))
 	}
-	return peer.DecodeJSON[api.CustomerMapChange](a.committer.CommitCustomers(ctx, request))
+	return peercall.CommitCustomers.Call(ctx, a.committer, request)
 }
 
-// CommitCustomers implements peerpb.CoordinatorServer.
-func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRequest) (*peerpb.JSON, error) {
+// CommitCustomers serves peercall.CommitCustomers.
+func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRequest) (api.CustomerMapChange, error) {
 	a.uploadMutex.Lock()
 	defer a.uploadMutex.Unlock()
 	current, err := a.syncer.readBaseCatalog(ctx)
 	if err != nil {
-		return nil, err
+		return api.CustomerMapChange{}, err
 	}
 	// If previous is newer than current, the change is a conflict or is empty.
 	previous, err := a.syncer.customers.LoadNewest()
 	if err != nil {
-		return nil, err
+		return api.CustomerMapChange{}, err
 	}
 	next, err := customer.ReadCSV(bytes.NewReader(request.Csv), previous, request.IgnoredColumns...)
 	if err != nil {
-		return nil, fmt.Errorf("%w: customer map: %w", query.ErrBadRequest, err)
+		return api.CustomerMapChange{}, fmt.Errorf("%w: customer map: %w", query.ErrBadRequest, err)
 	}
 	reply := describeDifference(previous, next)
 	if request.IsDryRun || !request.IsConfirmed {
@@ -90,18 +90,18 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 		}
 	}
 	if err != nil || request.IsDryRun {
-		return peer.EncodeJSON(reply, err)
+		return reply, err
 	}
 	if reply.ConfirmationReason != "" {
-		return nil, fmt.Errorf("%w: the map %s; check it with a dry run, and confirm it if that is intended", errortype.ErrConflict, reply.ConfirmationReason)
+		return api.CustomerMapChange{}, fmt.Errorf("%w: the map %s; check it with a dry run, and confirm it if that is intended", errortype.ErrConflict, reply.ConfirmationReason)
 	}
 	if next.Digest() != current.NewestSchema().Customers.Digest || request.FirstEpoch != nil {
 		if current, err = a.commitCustomerMap(ctx, request, next); err != nil {
-			return nil, err
+			return api.CustomerMapChange{}, err
 		}
 	}
 	reply.CustomerMap = DescribeCustomerMap(current.NewestSchema())
-	return peer.EncodeJSON(reply, nil)
+	return reply, nil
 }
 
 // commitCustomerMap stores next, while other changes proceed, and then makes a schema name it.

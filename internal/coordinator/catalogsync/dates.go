@@ -13,40 +13,17 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
-
-// epochSpan is the epochs [First, End).
-type epochSpan struct {
-	First traffic.Epoch `json:"first"`
-	End   traffic.Epoch `json:"end"`
-}
-
-func (s epochSpan) intersect(other epochSpan) epochSpan {
-	return epochSpan{max(s.First, other.First), min(s.End, other.End)}
-}
-
-func (s epochSpan) countEpochs() int { return int(max(s.End-s.First, 0)) }
-
-// summaryEpochs is the reply of ReadSummaryEpochs.
-type summaryEpochs struct {
-	// Cutoff is the first epoch whose index of edges is stored. Only history knows the earlier ones.
-	Cutoff traffic.Epoch `json:"cutoff"`
-	// Spans bounds the summaries, from Cutoff onward, of each edge that has any.
-	Spans map[traffic.EdgeID]epochSpan `json:"spans"`
-	// EndEpochs has each edge's end in this shard's copy of the catalog.
-	EndEpochs map[traffic.EdgeID]traffic.Epoch `json:"end_epochs"`
-}
 
 // exclusion is the epochs in which a correction no longer expects an edge.
 type exclusion struct {
 	*catalog.Edge
-	epochs epochSpan
+	epochs peercall.EpochSpan
 	// statedEpoch precedes that of the correction's time, and may precede the edge.
 	statedEpoch traffic.Epoch
 }
@@ -61,19 +38,16 @@ func (a *Admin) CorrectDates(ctx context.Context, correction api.DateCorrection)
 		}
 		*stated = a.clock.ReadClock().Add(-time.Since(origin) - origin.Sub(*stated))
 	}
-	request, err := a.newChangeRequest(ctx, correction)
+	request, err := newChange(ctx, a, correction)
 	if err == nil {
-		_, err = a.committer.CommitDates(ctx, request)
+		_, err = peercall.CommitDates.Call(ctx, a.committer, request)
 	}
 	return err
 }
 
-// CommitDates implements peerpb.CoordinatorServer. Its checks call other shards, and so precede commitChange.
-func (a *Admin) CommitDates(ctx context.Context, request *peerpb.ChangeRequest) (*emptypb.Empty, error) {
-	correction, err := peer.DecodeJSON[api.DateCorrection](request.Value, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitDates serves peercall.CommitDates. Its checks call other shards, and so precede commitChange.
+func (a *Admin) CommitDates(ctx context.Context, request peercall.Change[api.DateCorrection]) (*emptypb.Empty, error) {
+	correction := request.Value
 	current, err := a.syncer.readBaseCatalog(ctx)
 	if err != nil {
 		return nil, err
@@ -101,7 +75,7 @@ func (a *Admin) CommitDates(ctx context.Context, request *peerpb.ChangeRequest) 
 	}
 	for number, stored := range shards {
 		onShard := slices.DeleteFunc(slices.Clone(exclusions), func(e exclusion) bool {
-			return e.epochs.countEpochs() == 0 || e.Shard != number && !slices.Contains(current.ListOwners(e.ID, e.epochs.First), number)
+			return e.epochs.CountEpochs() == 0 || e.Shard != number && !slices.Contains(current.ListOwners(e.ID, e.epochs.First), number)
 		})
 		if err := a.checkExclusions(ctx, current, stored, onShard); err != nil {
 			return nil, err
@@ -147,27 +121,25 @@ func (a *Admin) CommitDates(ctx context.Context, request *peerpb.ChangeRequest) 
 }
 
 // readOwners returns, by shard number, what the shards that have a record of one of edges store of them.
-func (a *Admin) readOwners(ctx context.Context, current *catalog.Catalog, edges []*catalog.Edge) (map[int]summaryEpochs, error) {
+func (a *Admin) readOwners(ctx context.Context, current *catalog.Catalog, edges []*catalog.Edge) (map[int]peercall.SummaryEpochs, error) {
 	shardIDs := map[int][]traffic.EdgeID{}
 	for _, edge := range edges {
 		for _, number := range current.ListOwners(edge.ID, 0) {
 			shardIDs[number] = append(shardIDs[number], edge.ID)
 		}
 	}
-	shards := map[int]summaryEpochs{}
+	shards := map[int]peercall.SummaryEpochs{}
 	for number, ids := range shardIDs {
-		request, err := peer.EncodeJSON(ids, nil)
-		if err == nil {
-			shards[number], err = peer.DecodeJSON[summaryEpochs](a.peers.CallShard(number).ReadSummaryEpochs(ctx, request))
-		}
+		stored, err := peercall.ReadSummaryEpochs.Call(ctx, a.peers.CallShard(number), ids)
 		if err != nil {
 			return nil, err
 		}
+		shards[number] = stored
 	}
 	return shards, nil
 }
 
-func prepareCorrection(current *catalog.Catalog, edges []*catalog.Edge, shards map[int]summaryEpochs, correction api.DateCorrection, now time.Time) (change catalog.Change, exclusions []exclusion, _ error) {
+func prepareCorrection(current *catalog.Catalog, edges []*catalog.Edge, shards map[int]peercall.SummaryEpochs, correction api.DateCorrection, now time.Time) (change catalog.Change, exclusions []exclusion, _ error) {
 	if limit := now.Add(traffic.ClockTolerance); correction.Since.After(limit) || correction.AsOf.After(limit) {
 		return change, nil, fmt.Errorf("%w: the time is in the future; the cluster's clock reads %s", query.ErrBadRequest, now.UTC().Format(time.RFC3339))
 	}
@@ -182,7 +154,7 @@ func prepareCorrection(current *catalog.Catalog, edges []*catalog.Edge, shards m
 			endEpoch := max(first, traffic.EpochAt(correction.AsOf.Add(traffic.EpochDuration-1)))
 			if endEpoch < end {
 				change.Departures = append(change.Departures, catalog.Departure{Edge: edge.ID, EndEpoch: endEpoch})
-				exclusions = append(exclusions, exclusion{edge, epochSpan{endEpoch, end}, traffic.EpochAt(correction.AsOf) - 1})
+				exclusions = append(exclusions, exclusion{Edge: edge, epochs: peercall.EpochSpan{First: endEpoch, End: end}, statedEpoch: traffic.EpochAt(correction.AsOf) - 1})
 			}
 			continue
 		}
@@ -195,15 +167,15 @@ func prepareCorrection(current *catalog.Catalog, edges []*catalog.Edge, shards m
 			return change, nil, err
 		}
 		change.Arrivals = append(change.Arrivals, arrivals...)
-		exclusions = append(exclusions, exclusion{edge, epochSpan{first, firstEpoch}, firstEpoch - 1})
+		exclusions = append(exclusions, exclusion{Edge: edge, epochs: peercall.EpochSpan{First: first, End: firstEpoch}, statedEpoch: firstEpoch - 1})
 	}
 	return change, exclusions, nil
 }
 
 // checkExclusions returns errortype.ErrConflict if the shard that has replied with stored has a summary in one of them.
-func (a *Admin) checkExclusions(ctx context.Context, current *catalog.Catalog, stored summaryEpochs, exclusions []exclusion) error {
+func (a *Admin) checkExclusions(ctx context.Context, current *catalog.Catalog, stored peercall.SummaryEpochs, exclusions []exclusion) error {
 	for _, excluded := range exclusions {
-		if span := stored.Spans[excluded.ID]; span.intersect(excluded.epochs).countEpochs() > 0 {
+		if span := stored.Spans[excluded.ID]; span.Intersect(excluded.epochs).CountEpochs() > 0 {
 			return fmt.Errorf("%w: the time excludes a summary of edge %q, whose summaries cover %s to %s%s", errortype.ErrConflict, excluded.Name,
 				span.First.Start().UTC().Format(time.RFC3339), span.End.Start().UTC().Format(time.RFC3339), current.DescribePrevious(excluded.Edge, excluded.statedEpoch))
 		}
@@ -229,10 +201,10 @@ func (a *Admin) checkHistory(ctx context.Context, current *catalog.Catalog, excl
 	} else if err != nil {
 		return fmt.Errorf("read the history of edge %q: %w", excluded.Name, err)
 	}
-	var enrolled epochSpan
+	var enrolled peercall.EpochSpan
 	enrolled.First, enrolled.End = current.FindEnrollment(excluded.ID)
 	enrolled.End = max(enrolled.End, excluded.epochs.End) // The edge's shard may have a later end.
-	countedCount := enrolled.intersect(epochSpan{traffic.EpochAt(answer.Start), traffic.EpochAt(answer.End)}).countEpochs()
+	countedCount := enrolled.Intersect(peercall.EpochSpan{First: traffic.EpochAt(answer.Start), End: traffic.EpochAt(answer.End)}).CountEpochs()
 	missingCount, err := countMissingEpochs(current, excluded.Edge, answer)
 	if err != nil {
 		return fmt.Errorf("read the history of edge %q: %w", excluded.Name, err)
@@ -247,7 +219,7 @@ func (a *Admin) checkHistory(ctx context.Context, current *catalog.Catalog, excl
 
 // countMissingEpochs returns a lower bound of the epochs of answer in which edge has no summary. A gap has only a name,
 // which other edges may share, and one shard lists its gaps by ascending ID. The reason not_recorded can be permanent.
-// It counts as no summary, because the store retains an unrecorded one, which summaryEpochs.Spans then has.
+// It counts as no summary, because the store retains an unrecorded one, which peercall.SummaryEpochs.Spans then has.
 func countMissingEpochs(current *catalog.Catalog, edge *catalog.Edge, answer *query.Answer) (int, error) {
 	var counts []int
 	for _, gap := range answer.Coverage.Missing {
@@ -275,26 +247,22 @@ func countMissingEpochs(current *catalog.Catalog, edge *catalog.Edge, answer *qu
 	return slices.Min(counts), nil
 }
 
-// ReadSummaryEpochs implements peerpb.CoordinatorServer.
-func (s *Syncer) ReadSummaryEpochs(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
-	ids, err := peer.DecodeJSON[[]traffic.EdgeID](request, nil)
-	if err != nil {
-		return nil, err
-	}
+// ReadSummaryEpochs serves peercall.ReadSummaryEpochs.
+func (s *Syncer) ReadSummaryEpochs(ctx context.Context, ids []traffic.EdgeID) (peercall.SummaryEpochs, error) {
 	state, err := s.log.ReadState(ctx)
 	if err != nil {
-		return nil, err
+		return peercall.SummaryEpochs{}, err
 	}
-	return peer.EncodeJSON(s.findSummarySpans(state, ids, 0))
+	return s.findSummarySpans(state, ids, 0)
 }
 
 // findSummarySpans describes the summaries of the edges with the given IDs. It may omit those before firstEpoch.
-func (s *Syncer) findSummarySpans(state *store.State, ids []traffic.EdgeID, firstEpoch traffic.Epoch) (summaryEpochs, error) {
-	reply := summaryEpochs{Cutoff: state.LateCutoff, Spans: map[traffic.EdgeID]epochSpan{}, EndEpochs: map[traffic.EdgeID]traffic.Epoch{}}
+func (s *Syncer) findSummarySpans(state *store.State, ids []traffic.EdgeID, firstEpoch traffic.Epoch) (peercall.SummaryEpochs, error) {
+	reply := peercall.SummaryEpochs{Cutoff: state.LateCutoff, Spans: map[traffic.EdgeID]peercall.EpochSpan{}, EndEpochs: map[traffic.EdgeID]traffic.Epoch{}}
 	for _, id := range ids {
 		_, reply.EndEpochs[id] = state.Catalog.FindEnrollment(id)
 		if first, last, exists := state.FindSummaryEpochs(id); exists {
-			reply.Spans[id] = epochSpan{first, last + 1}
+			reply.Spans[id] = peercall.EpochSpan{First: first, End: last + 1}
 		}
 	}
 	if firstEpoch >= state.Cutoff {
@@ -303,8 +271,8 @@ func (s *Syncer) findSummarySpans(state *store.State, ids []traffic.EdgeID, firs
 	err := s.store.ScanStoredEdges(func(epoch traffic.Epoch, stored *roaring.Bitmap) {
 		for _, id := range ids {
 			if stored.Contains(uint32(id)) {
-				span := cmp.Or(reply.Spans[id], epochSpan{epoch, epoch})
-				reply.Spans[id] = epochSpan{min(span.First, epoch), max(span.End, epoch+1)}
+				span := cmp.Or(reply.Spans[id], peercall.EpochSpan{First: epoch, End: epoch})
+				reply.Spans[id] = peercall.EpochSpan{First: min(span.First, epoch), End: max(span.End, epoch+1)}
 			}
 		}
 	})

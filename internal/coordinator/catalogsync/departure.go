@@ -9,9 +9,8 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // departuresBlobName is the blob of each shard that holds its edges' departures, as JSON. A host
@@ -79,20 +78,13 @@ func (s *Syncer) forwardDepartures(ctx context.Context) error {
 	if err != nil || len(pending) == 0 {
 		return err
 	}
-	request, err := peer.EncodeJSON(pending, nil)
-	if err == nil {
-		_, err = s.peers.CallShard(catalog.FirstShard).CommitDepartures(ctx, request)
-	}
+	_, err = peercall.CommitDepartures.Call(ctx, s.peers.CallShard(catalog.FirstShard), pending)
 	return err
 }
 
-// CommitDepartures implements peerpb.CoordinatorServer. resolveFences finishes those that need a fence.
-func (s *Syncer) CommitDepartures(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
-	departures, err := peer.DecodeJSON[[]catalog.Departure](request, nil)
-	if err != nil {
-		return nil, err
-	}
-	_, err = s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+// CommitDepartures serves peercall.CommitDepartures. resolveFences finishes those that need a fence.
+func (s *Syncer) CommitDepartures(ctx context.Context, departures []catalog.Departure) (*emptypb.Empty, error) {
+	_, err := s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		return catalog.Change{Departures: current.PrepareDepartures(departures)}, nil
 	})
 	return &emptypb.Empty{}, err
@@ -103,23 +95,17 @@ func (s *Syncer) forwardDelayedEnds(ctx context.Context) error {
 	if len(delayed.Ends) == 0 {
 		return nil
 	}
-	request, err := peer.EncodeJSON(delayed, nil)
-	if err == nil {
-		_, err = s.peers.CallShard(catalog.FirstShard).CommitDelayedEnds(ctx, request)
-	}
+	_, err := peercall.CommitDelayedEnds.Call(ctx, s.peers.CallShard(catalog.FirstShard), delayed)
 	return err
 }
 
-// CommitDelayedEnds implements peerpb.CoordinatorServer.
-func (s *Syncer) CommitDelayedEnds(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
-	delayed, err := peer.DecodeJSON[catalog.DelayedEnds](request, nil)
-	if err == nil {
-		_, err = s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
-			if delayed.IsComparison {
-				return current.PrepareCommonDates(delayed, s.readCurrentEpoch())
-			}
-			return current.PrepareDelayedEnds(delayed), nil
-		})
-	}
+// CommitDelayedEnds serves peercall.CommitDelayedEnds.
+func (s *Syncer) CommitDelayedEnds(ctx context.Context, delayed catalog.DelayedEnds) (*emptypb.Empty, error) {
+	_, err := s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+		if delayed.IsComparison {
+			return current.PrepareCommonDates(delayed, s.readCurrentEpoch())
+		}
+		return current.PrepareDelayedEnds(delayed), nil
+	})
 	return &emptypb.Empty{}, err
 }

@@ -9,12 +9,11 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // StoreJoin implements ingest.Roster.
@@ -42,11 +41,7 @@ func (s *Syncer) JoinEdge(ctx context.Context, request catalog.Join) (traffic.Ed
 }
 
 func (s *Syncer) sendJoin(ctx context.Context, request catalog.Join) (api.Enrollment, error) {
-	encoded, err := peer.EncodeJSON(request, nil)
-	if err != nil {
-		return api.Enrollment{}, err
-	}
-	return peer.DecodeJSON[api.Enrollment](s.peers.CallShard(catalog.FirstShard).CommitJoin(ctx, encoded))
+	return peercall.CommitJoin.Call(ctx, s.peers.CallShard(catalog.FirstShard), request)
 }
 
 // forwardJoins sends the pending joins to the first shard, since their hosts may have stopped.
@@ -83,12 +78,8 @@ func (s *Syncer) forwardJoin(ctx context.Context, pending catalog.Join) error {
 	return nil
 }
 
-// CommitJoin implements peerpb.CoordinatorServer. It commits a refusal before it returns it.
-func (a *Admin) CommitJoin(ctx context.Context, encoded *peerpb.JSON) (*peerpb.JSON, error) {
-	request, err := peer.DecodeJSON[catalog.Join](encoded, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitJoin serves peercall.CommitJoin. It commits a refusal before it returns it.
+func (a *Admin) CommitJoin(ctx context.Context, request catalog.Join) (api.Enrollment, error) {
 	var refusal error
 	current, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (change catalog.Change, _ error) {
 		if change, refusal = current.PrepareJoin(request, a.clock.ReadClock()); refusal == nil && len(change.AddedEdges) > 0 {
@@ -102,9 +93,9 @@ func (a *Admin) CommitJoin(ctx context.Context, encoded *peerpb.JSON) (*peerpb.J
 		return change, nil
 	})
 	if err != nil {
-		return nil, err
+		return api.Enrollment{}, err
 	} else if refusal != nil {
-		return nil, errortype.NewProblem(http.StatusForbidden, "%v", refusal)
+		return api.Enrollment{}, errortype.NewProblem(http.StatusForbidden, "%v", refusal)
 	}
-	return peer.EncodeJSON(a.describeEnrollment(current, request.Name), nil)
+	return a.describeEnrollment(current, request.Name), nil
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 )
 
 // With errCatalogUnconfirmed, MaintainCatalog tries again without a change.
@@ -41,9 +41,9 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 		own := s.membership.DescribeOwnShard()
 		if current := s.store.State().Catalog; !current.IsRegistered(own) {
 			// A first shard of an earlier release would register the shard without its layer.
-			request, registerErr := peer.EncodeJSON(own, current.CheckLayer(own))
+			registerErr := current.CheckLayer(own)
 			if registerErr == nil {
-				_, registerErr = s.peers.CallShard(catalog.FirstShard).RegisterShard(ctx, request)
+				_, registerErr = peercall.RegisterShard.Call(ctx, s.peers.CallShard(catalog.FirstShard), own)
 			}
 			err = errors.Join(err, registerErr)
 		}

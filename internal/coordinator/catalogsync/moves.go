@@ -11,7 +11,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -52,19 +52,16 @@ func describeRegions(current *catalog.Catalog, names []string) []api.Region {
 
 // MoveRegions implements api.Admin.
 func (a *Admin) MoveRegions(ctx context.Context, move api.RegionMove) ([]api.Region, error) {
-	request, err := a.newChangeRequest(ctx, move)
+	request, err := newChange(ctx, a, move)
 	if err != nil {
 		return nil, err
 	}
-	return peer.DecodeJSON[[]api.Region](a.committer.CommitMove(ctx, request))
+	return peercall.CommitMove.Call(ctx, a.committer, request)
 }
 
-// CommitMove implements peerpb.CoordinatorServer. If it stops after the fence, the leader's resumeMoves decides the move.
-func (a *Admin) CommitMove(ctx context.Context, request *peerpb.ChangeRequest) (*peerpb.JSON, error) {
-	move, err := peer.DecodeJSON[api.RegionMove](request.Value, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitMove serves peercall.CommitMove. If it stops after the fence, the leader's resumeMoves decides the move.
+func (a *Admin) CommitMove(ctx context.Context, request peercall.Change[api.RegionMove]) ([]api.Region, error) {
+	move := request.Value
 	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		return current.PrepareFences(move.Regions, move.Shard, a.syncer.readCurrentEpoch()+1)
 	})
@@ -83,7 +80,7 @@ func (a *Admin) CommitMove(ctx context.Context, request *peerpb.ChangeRequest) (
 				errors.Join(errors.New("it needs both shards and agreeing clocks"), causes[region.Name]).Error())
 		}
 	}
-	return peer.EncodeJSON(regions, nil)
+	return regions, nil
 }
 
 // resumeMoves decides the moves that have only a fence.
@@ -169,15 +166,11 @@ func (s *Syncer) CheckReported(ctx context.Context, id traffic.EdgeID, epoch tra
 	isStored, cutoff := state.Epoch(epoch).Stored.Contains(uint32(id)), state.Cutoff
 	owner, _ := state.Catalog.FindOwner(id, epoch)
 	if owner != s.shard {
-		request, err := peer.EncodeJSON([]traffic.EdgeID{id}, nil)
+		stored, err := peercall.ReadSummaryEpochs.Call(ctx, s.peers.ReadShard(owner), []traffic.EdgeID{id})
 		if err != nil {
 			return err
 		}
-		stored, err := peer.DecodeJSON[summaryEpochs](s.peers.ReadShard(owner).ReadSummaryEpochs(ctx, request))
-		if err != nil {
-			return err
-		}
-		isStored, cutoff = stored.Spans[id].intersect(epochSpan{epoch, epoch + 1}).countEpochs() > 0, stored.Cutoff
+		isStored, cutoff = stored.Spans[id].Intersect(peercall.EpochSpan{First: epoch, End: epoch + 1}).CountEpochs() > 0, stored.Cutoff
 	}
 	if first, _ := state.Catalog.FindEnrollment(id); !isStored && (epoch >= cutoff || epoch < first) {
 		return fmt.Errorf("shard %d has no summary of edge %d for that epoch", owner, id)

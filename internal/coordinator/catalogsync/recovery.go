@@ -8,11 +8,10 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // This file covers the time from the activation of the first shard until an operator confirms the roster.
@@ -39,19 +38,16 @@ func (s *Syncer) LimitCutoff(state *store.State, target traffic.Epoch) (traffic.
 
 // ConfirmRoster implements api.Admin.
 func (a *Admin) ConfirmRoster(ctx context.Context, options api.ConfirmationOptions) error {
-	request, err := a.newChangeRequest(ctx, options)
+	request, err := newChange(ctx, a, options)
 	if err == nil {
-		_, err = a.committer.CommitConfirmation(ctx, request)
+		_, err = peercall.CommitConfirmation.Call(ctx, a.committer, request)
 	}
 	return err
 }
 
-// CommitConfirmation implements peerpb.CoordinatorServer. It needs every shard, since one without the recovery still answers as complete.
-func (a *Admin) CommitConfirmation(ctx context.Context, request *peerpb.ChangeRequest) (*emptypb.Empty, error) {
-	options, err := peer.DecodeJSON[api.ConfirmationOptions](request.Value, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitConfirmation serves peercall.CommitConfirmation. It needs every shard, since one without the recovery still answers as complete.
+func (a *Admin) CommitConfirmation(ctx context.Context, request peercall.Change[api.ConfirmationOptions]) (*emptypb.Empty, error) {
+	options := request.Value
 	checked, err := a.syncer.readBaseCatalog(ctx)
 	if err != nil {
 		return nil, err

@@ -11,10 +11,9 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // readRemovalEpoch returns the epoch after that of the latest clock among this shard's members.
@@ -120,20 +119,17 @@ func (s *Syncer) correctDates(ctx context.Context) error {
 
 // RemoveEdges implements api.Admin.
 func (a *Admin) RemoveEdges(ctx context.Context, names []string) error {
-	request, err := a.newChangeRequest(ctx, names)
+	request, err := newChange(ctx, a, names)
 	if err != nil {
 		return err
 	}
-	_, err = a.committer.CommitRemoval(ctx, request)
+	_, err = peercall.CommitRemoval.Call(ctx, a.committer, request)
 	return err
 }
 
-// CommitRemoval implements peerpb.CoordinatorServer. It succeeds once the credentials are revoked.
-func (a *Admin) CommitRemoval(ctx context.Context, request *peerpb.ChangeRequest) (*emptypb.Empty, error) {
-	names, err := peer.DecodeJSON[[]string](request.Value, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitRemoval serves peercall.CommitRemoval. It succeeds once the credentials are revoked.
+func (a *Admin) CommitRemoval(ctx context.Context, request peercall.Change[[]string]) (*emptypb.Empty, error) {
+	names := request.Value
 	var ids []traffic.EdgeID
 	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (_ catalog.Change, err error) {
 		if ids, err = current.PrepareRemoval(names); err != nil || len(ids) == 0 {

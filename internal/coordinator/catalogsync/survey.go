@@ -12,7 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -27,10 +27,8 @@ type surveyedMember struct {
 	recoveries catalog.Recoveries
 }
 
-func decodeMember(state *peerpb.MemberState) (surveyedMember, error) {
-	shardMap, err := peer.DecodeJSON[[]catalog.Shard](state.ShardMap, nil)
-	recoveries, err := peer.DecodeJSON[catalog.Recoveries](state.Recoveries, err)
-	return surveyedMember{state, shardMap, recoveries}, err
+func decodeMember(state *peerpb.MemberState) surveyedMember {
+	return surveyedMember{MemberState: state, shardMap: peercall.DecodeShards(state.ShardMap), recoveries: peercall.DecodeRecoveries(state.Recoveries)}
 }
 
 func (m surveyedMember) String() string { return fmt.Sprintf("%s at %s", m.Name, m.Address) }
@@ -47,8 +45,8 @@ func (m surveyedMember) ownShard() (own catalog.Shard) {
 
 // survey is what the coordinators of a cluster have replied.
 type survey struct {
-	// members has those that the surveying coordinator reaches, and witnessed those that the leaders among them reach.
-	members, witnessed []surveyedMember
+	// members has those that the surveying coordinator reaches, and indirectMembers those that the leaders among them reach.
+	members, indirectMembers []surveyedMember
 	// failures has the error of each address that has not replied.
 	failures map[string]error
 }
@@ -59,22 +57,20 @@ func (s *Syncer) DescribeMember(context.Context, *emptypb.Empty) (*peerpb.Member
 }
 
 func (s *Syncer) describeMember(state *store.State) (*peerpb.MemberState, error) {
-	shardMap, err := peer.EncodeJSON(s.membership.ListShards(state.Catalog), nil)
-	recoveries, err := peer.EncodeJSON(state.Catalog.Recoveries(), err)
 	described := &peerpb.MemberState{
 		Name: s.name, Shard: int32(s.shard), ClusterId: s.membership.ClusterID(), Generation: s.replica.Generation(),
 		IsLeader: s.replica.IsLeader(), FeatureVersion: uint32(state.FeatureVersion), Seal: state.Seal,
 		CatalogVersion: state.Catalog.Version(), CatalogFeatureVersion: uint32(state.Catalog.FeatureVersion()),
-		ShardMap: shardMap, Recoveries: recoveries, KnownAddresses: s.listKnownAddresses(),
+		ShardMap: peercall.EncodeShards(s.membership.ListShards(state.Catalog)), Recoveries: peercall.EncodeRecoveries(state.Catalog.Recoveries()),
+		KnownAddresses: s.listKnownAddresses(),
 	}
 	if state.Recovery != nil {
 		described.IsRestored, described.LostEpoch = true, int64(state.Recovery.FirstEpoch)
 	} else if s.replica.IsInactive() {
 		described.Retirement = s.activity.DescribeCopy()
 	}
-	if err == nil {
-		described.RefreshedEpoch, err = s.findRefreshedEpoch()
-	}
+	var err error
+	described.RefreshedEpoch, err = s.findRefreshedEpoch()
 	return described, err
 }
 
@@ -132,11 +128,7 @@ func (s *Syncer) surveyCluster(ctx context.Context, hints []string) (survey, err
 		states, failures := s.describeAddresses(ctx, pending)
 		pending = nil
 		for _, state := range states {
-			decoded, err := decodeMember(state)
-			if err != nil {
-				return result, err
-			}
-			result.members = append(result.members, decoded)
+			result.members = append(result.members, decodeMember(state))
 			pending = append(pending, state.KnownAddresses...)
 		}
 		pending = slices.DeleteFunc(pending, func(address string) bool { return slices.Contains(asked, address) })
@@ -147,12 +139,12 @@ func (s *Syncer) surveyCluster(ctx context.Context, hints []string) (survey, err
 		}
 	}
 	var err error
-	result.witnessed, err = s.collectWitnessed(ctx, result)
+	result.indirectMembers, err = s.surveyThroughLeaders(ctx, result)
 	return result, err
 }
 
-// collectWitnessed returns the coordinators that the leaders of direct reach among its failures.
-func (s *Syncer) collectWitnessed(ctx context.Context, direct survey) (witnessed []surveyedMember, _ error) {
+// surveyThroughLeaders returns the coordinators that the leaders of direct reach among its failures.
+func (s *Syncer) surveyThroughLeaders(ctx context.Context, direct survey) (indirectMembers []surveyedMember, _ error) {
 	request := &peerpb.Addresses{}
 	for address := range direct.failures {
 		request.Addresses = append(request.Addresses, address)
@@ -169,11 +161,10 @@ func (s *Syncer) collectWitnessed(ctx context.Context, direct survey) (witnessed
 	calls.Wait()
 	for _, reply := range replies {
 		for _, state := range reply.GetStates() {
-			decoded, err := decodeMember(state)
-			witnessed, errs = append(witnessed, decoded), append(errs, err)
+			indirectMembers = append(indirectMembers, decodeMember(state))
 		}
 	}
-	return witnessed, cmp.Or(errs...)
+	return indirectMembers, cmp.Or(errs...)
 }
 
 // callMember returns a client of surveyed, which fails once that has another generation.

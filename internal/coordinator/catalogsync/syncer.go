@@ -14,7 +14,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -101,8 +100,8 @@ func (s *Syncer) ReadCatalogVersion(ctx context.Context, _ *emptypb.Empty) (*pee
 	return &peerpb.CatalogVersion{Version: state.Catalog.Version(), FeatureVersion: uint32(state.FeatureVersion)}, nil
 }
 
-// ReadChanges implements peerpb.CoordinatorServer.
-func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion) (*peerpb.JSON, error) {
+// ReadChanges serves peercall.ReadChanges.
+func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion) ([]catalog.Change, error) {
 	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
@@ -111,7 +110,7 @@ func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion
 	if required := s.store.State().Catalog.FeatureVersion(); required > max(int(request.FeatureVersion), catalog.FirstFeatureVersion) {
 		return nil, fmt.Errorf("the catalog has feature version %d: upgrade every coordinator of the calling shard%.0w", required, errortype.ErrConflict)
 	}
-	return peer.EncodeJSON(changes, err)
+	return changes, err
 }
 
 // ReadCustomerMap implements peerpb.CoordinatorServer.
@@ -123,14 +122,10 @@ func (s *Syncer) ReadCustomerMap(ctx context.Context, request *peerpb.CustomerMa
 	return &peerpb.CustomerMap{Encoded: chunk, IsChunk: true}, err
 }
 
-// RegisterShard implements peerpb.CoordinatorServer.
-func (s *Syncer) RegisterShard(ctx context.Context, request *peerpb.JSON) (*emptypb.Empty, error) {
-	described, err := peer.DecodeJSON[catalog.Shard](request, nil)
-	if err != nil {
-		return nil, err
-	}
+// RegisterShard serves peercall.RegisterShard.
+func (s *Syncer) RegisterShard(ctx context.Context, described catalog.Shard) (*emptypb.Empty, error) {
 	// A late copy of this call needs no base version, since the shard's leader corrects a stale entry.
-	_, err = s.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
+	_, err := s.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
 		shards, err := current.PrepareRegistration(described)
 		return catalog.Change{Shards: shards}, err
 	})

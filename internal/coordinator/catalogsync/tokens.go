@@ -6,9 +6,8 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/stats/query"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // anyVersion is the base version of a change whose late copies change nothing.
@@ -38,7 +37,7 @@ func (a *Admin) CreateJoinToken(ctx context.Context, token api.NewJoinToken) (ap
 	if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && (len(token.Labels) > 0 || token.Layer != "") {
 		return api.CreatedJoinToken{}, fmt.Errorf("labels or a layer: %w", err)
 	}
-	request, err := peer.EncodeJSON(catalog.JoinToken{
+	return peercall.CommitJoinToken.Call(ctx, a.committer, catalog.JoinToken{
 		Name:           token.Name,
 		Region:         token.Region,
 		Layer:          token.Layer,
@@ -47,31 +46,23 @@ func (a *Admin) CreateJoinToken(ctx context.Context, token api.NewJoinToken) (ap
 		ExpiresAt:      token.ExpiresAt.UTC(),
 		PeakPacketRate: token.PeakPacketRate,
 		Labels:         token.Labels.Merge(nil),
-	}, nil)
-	if err != nil {
-		return api.CreatedJoinToken{}, err
-	}
-	return peer.DecodeJSON[api.CreatedJoinToken](a.committer.CommitJoinToken(ctx, request))
+	})
 }
 
-// CommitJoinToken implements peerpb.CoordinatorServer.
-func (a *Admin) CommitJoinToken(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
-	requested, err := peer.DecodeJSON[catalog.JoinToken](request, nil)
-	if err != nil {
-		return nil, err
-	}
+// CommitJoinToken serves peercall.CommitJoinToken.
+func (a *Admin) CommitJoinToken(ctx context.Context, requested catalog.JoinToken) (api.CreatedJoinToken, error) {
 	current, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		tokens, err := current.PrepareJoinToken(requested, a.clock.ReadClock())
 		return catalog.Change{JoinTokens: tokens}, err
 	})
 	if err != nil {
-		return nil, err
+		return api.CreatedJoinToken{}, err
 	}
 	token, err := current.FindJoinToken(requested.TokenHash)
 	number, _ := current.RegionShard(token.Region)
-	return peer.EncodeJSON(api.CreatedJoinToken{
+	return api.CreatedJoinToken{
 		JoinToken: describeJoinToken(token), Coordinators: current.Shard(number).IngestAddresses(), Authority: a.dependencies.Authority,
-	}, err)
+	}, err
 }
 
 // ListJoinTokens implements api.Admin.
@@ -89,33 +80,25 @@ func (a *Admin) ListJoinTokens(ctx context.Context) ([]api.JoinToken, error) {
 
 // RevokeJoinToken implements api.Admin.
 func (a *Admin) RevokeJoinToken(ctx context.Context, name string, isLeaked bool) (api.JoinToken, error) {
-	request, err := peer.EncodeJSON(name, nil)
-	if err != nil {
-		return api.JoinToken{}, err
-	}
 	if isLeaked {
-		return peer.DecodeJSON[api.JoinToken](a.committer.CommitJoinTokenLeak(ctx, request))
+		return peercall.CommitJoinTokenLeak.Call(ctx, a.committer, name)
 	}
-	return peer.DecodeJSON[api.JoinToken](a.committer.CommitJoinTokenRevocation(ctx, request))
+	return peercall.CommitJoinTokenRevocation.Call(ctx, a.committer, name)
 }
 
-// CommitJoinTokenRevocation implements peerpb.CoordinatorServer.
-func (a *Admin) CommitJoinTokenRevocation(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
-	return a.commitRevocation(ctx, request, false)
+// CommitJoinTokenRevocation serves peercall.CommitJoinTokenRevocation.
+func (a *Admin) CommitJoinTokenRevocation(ctx context.Context, name string) (api.JoinToken, error) {
+	return a.commitRevocation(ctx, name, false)
 }
 
-// CommitJoinTokenLeak implements peerpb.CoordinatorServer.
-func (a *Admin) CommitJoinTokenLeak(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
-	return a.commitRevocation(ctx, request, true)
+// CommitJoinTokenLeak serves peercall.CommitJoinTokenLeak.
+func (a *Admin) CommitJoinTokenLeak(ctx context.Context, name string) (api.JoinToken, error) {
+	return a.commitRevocation(ctx, name, true)
 }
 
-func (a *Admin) commitRevocation(ctx context.Context, request *peerpb.JSON, isLeaked bool) (*peerpb.JSON, error) {
-	name, err := peer.DecodeJSON[string](request, nil)
-	if err != nil {
-		return nil, err
-	}
+func (a *Admin) commitRevocation(ctx context.Context, name string, isLeaked bool) (api.JoinToken, error) {
 	var token catalog.JoinToken
-	_, err = a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+	_, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		var exists bool
 		if token, exists = current.JoinToken(name); !exists {
 			return catalog.Change{}, fmt.Errorf("%w: no join token has the name %q", query.ErrNotFound, name)
@@ -126,5 +109,5 @@ func (a *Admin) commitRevocation(ctx context.Context, request *peerpb.JSON, isLe
 		}
 		return change, nil
 	})
-	return peer.EncodeJSON(describeJoinToken(token), err)
+	return describeJoinToken(token), err
 }

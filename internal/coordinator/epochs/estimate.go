@@ -7,6 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -16,12 +17,8 @@ import (
 // The search for one edge's earlier load reads at most maxLoadReadCount summaries, of the last maxLoadAge epochs.
 const maxLoadReadCount, maxLoadAge = 4, 180
 
-// edgeLoad is an edge's load in one epoch. The zero value has no direction. It is sent between shards.
-type edgeLoad struct {
-	// Epoch is 0 for a load from history, which any summary replaces.
-	Epoch traffic.Epoch                         `json:"epoch"`
-	Loads [traffic.DirectionCount]coverage.Load `json:"loads"`
-}
+// edgeLoad is an edge's load in one epoch. The zero value has no direction.
+type edgeLoad peercall.EdgeLoad
 
 func (l edgeLoad) isUsable() bool { return l.Loads != [traffic.DirectionCount]coverage.Load{} }
 

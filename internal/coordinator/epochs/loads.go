@@ -10,7 +10,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -54,8 +53,8 @@ type epochLoads struct {
 	regions        []api.RegionLoad
 }
 
-// ReadRegionLoads implements peerpb.CoordinatorServer.
-func (l *Loads) ReadRegionLoads(ctx context.Context, request *peerpb.EpochRange) (*peerpb.JSON, error) {
+// ReadRegionLoads serves peercall.ReadRegionLoads.
+func (l *Loads) ReadRegionLoads(ctx context.Context, request *peerpb.EpochRange) ([]api.RegionLoad, error) {
 	state, err := l.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
@@ -68,7 +67,7 @@ func (l *Loads) ReadRegionLoads(ctx context.Context, request *peerpb.EpochRange)
 		}
 		loads = append(loads, regions...)
 	}
-	return peer.EncodeJSON(loads, nil)
+	return loads, nil
 }
 
 // sumRegionLoads returns nothing for an epoch that retention has deleted since state.
@@ -113,8 +112,8 @@ func (l *Loads) PrecomputeLoads(ctx context.Context) {
 	}, ReportingDeadline)
 }
 
-// ReadEdgeLoads implements peerpb.CoordinatorServer.
-func (l *Loads) ReadEdgeLoads(ctx context.Context, request *peerpb.RegionEpoch) (*peerpb.JSON, error) {
+// ReadEdgeLoads serves peercall.ReadEdgeLoads.
+func (l *Loads) ReadEdgeLoads(ctx context.Context, request *peerpb.RegionEpoch) ([]api.EdgeLoad, error) {
 	state, err := l.log.ReadState(ctx)
 	if err != nil {
 		return nil, err
@@ -125,7 +124,7 @@ func (l *Loads) ReadEdgeLoads(ctx context.Context, request *peerpb.RegionEpoch) 
 	if epoch < state.Cutoff || errors.Is(err, store.ErrNotFound) {
 		return nil, NewExpiredError(epoch, l.store.State().Cutoff)
 	}
-	return peer.EncodeJSON(loads, err)
+	return loads, err
 }
 
 // buildEdgeLoads returns an element for each of edges, which ascend by ID. It reads only the summaries that the cache lacks.

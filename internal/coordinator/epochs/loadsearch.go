@@ -2,16 +2,14 @@ package epochs
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 // An edge can be missing before its shard knows any load of it: it is new, or a restore has erased its
@@ -87,11 +85,9 @@ func (e *Estimates) searchLoads(ctx context.Context, ids []traffic.EdgeID) {
 	for owner, ids := range idsByShard {
 		calls.Go(func() {
 			// After an error, the loads stay unknown.
-			if request, err := peer.EncodeJSON(ids, nil); err == nil {
-				loads, _ := peer.DecodeJSON[map[traffic.EdgeID]edgeLoad](e.peers.ReadShardWithin(owner, loadSearchTimeout).ReadLastLoads(ctx, request))
-				for id, load := range loads {
-					e.lastLoads.record(id, load)
-				}
+			loads, _ := peercall.ReadLastLoads.Call(ctx, e.peers.ReadShardWithin(owner, loadSearchTimeout), ids)
+			for id, load := range loads {
+				e.lastLoads.record(id, edgeLoad(load))
 			}
 		})
 	}
@@ -99,9 +95,9 @@ func (e *Estimates) searchLoads(ctx context.Context, ids []traffic.EdgeID) {
 }
 
 // readOwnLoads returns the newest load that this shard knows of each of the edges, and adds it to lastLoads.
-func (e *Estimates) readOwnLoads(ids []traffic.EdgeID) map[traffic.EdgeID]edgeLoad {
+func (e *Estimates) readOwnLoads(ids []traffic.EdgeID) map[traffic.EdgeID]peercall.EdgeLoad {
 	findLoad := e.newLoadFinder(e.store.State().HighestEpoch + 1)
-	loads := map[traffic.EdgeID]edgeLoad{}
+	loads := map[traffic.EdgeID]peercall.EdgeLoad{}
 	for _, id := range ids {
 		load := findLoad(id)
 		if !load.isUsable() {
@@ -111,14 +107,14 @@ func (e *Estimates) readOwnLoads(ids []traffic.EdgeID) map[traffic.EdgeID]edgeLo
 			}
 			e.lastLoads.record(id, load)
 		}
-		loads[id] = load
+		if load.isUsable() {
+			loads[id] = peercall.EdgeLoad(load)
+		}
 	}
-	maps.DeleteFunc(loads, func(_ traffic.EdgeID, load edgeLoad) bool { return !load.isUsable() })
 	return loads
 }
 
-// ReadLastLoads implements peerpb.CoordinatorServer.
-func (l *Loads) ReadLastLoads(_ context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
-	ids, err := peer.DecodeJSON[[]traffic.EdgeID](request, nil)
-	return peer.EncodeJSON(l.cache.estimates.readOwnLoads(ids), err)
+// ReadLastLoads serves peercall.ReadLastLoads.
+func (l *Loads) ReadLastLoads(_ context.Context, ids []traffic.EdgeID) (map[traffic.EdgeID]peercall.EdgeLoad, error) {
+	return l.cache.estimates.readOwnLoads(ids), nil
 }

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -13,24 +12,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
-
-// EncodeJSON returns value as a message, unless err is set.
-func EncodeJSON(value any, err error) (*peerpb.JSON, error) {
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := json.Marshal(value)
-	return &peerpb.JSON{Value: encoded}, err
-}
-
-// DecodeJSON is the inverse of EncodeJSON. Its arguments can be the results of a call.
-func DecodeJSON[Value any](message *peerpb.JSON, err error) (Value, error) {
-	var value Value
-	if err == nil {
-		err = json.Unmarshal(message.GetValue(), &value)
-	}
-	return value, err
-}
 
 // EncodeErrors is the server interceptor that lets a handler's error keep its problem type in the caller.
 func EncodeErrors(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {

@@ -11,7 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -22,11 +22,11 @@ import (
 // proposalTimeout is how long a dry run waits for the other shards.
 const proposalTimeout = 2 * time.Second
 
-// ExplainFleet implements peerpb.CoordinatorServer.
-func (p *Service) ExplainFleet(_ context.Context, request *peerpb.ExplanationRequest) (*peerpb.JSON, error) {
+// ExplainFleet serves peercall.ExplainFleet.
+func (p *Service) ExplainFleet(_ context.Context, request *peerpb.ExplanationRequest) (allocator.FleetExplanation, error) {
 	explanation, exists := p.readSnapshot(request.ListsAllRegions)
 	if exists {
-		return peer.EncodeJSON(explanation, nil)
+		return explanation, nil
 	}
 	err := p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
 		explanation = p.explainPlan(planner, now)
@@ -35,11 +35,11 @@ func (p *Service) ExplainFleet(_ context.Context, request *peerpb.ExplanationReq
 	if !request.ListsAllRegions {
 		explanation = explanation.Summarize()
 	}
-	return peer.EncodeJSON(explanation, err)
+	return explanation, err
 }
 
-// ExplainEdge implements peerpb.CoordinatorServer.
-func (p *Service) ExplainEdge(_ context.Context, edge *peerpb.EdgeDirection) (*peerpb.JSON, error) {
+// ExplainEdge serves peercall.ExplainEdge.
+func (p *Service) ExplainEdge(_ context.Context, edge *peerpb.EdgeDirection) (allocator.EdgeExplanation, error) {
 	var explanation allocator.EdgeExplanation
 	err := p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
 		var exists bool
@@ -49,25 +49,21 @@ func (p *Service) ExplainEdge(_ context.Context, edge *peerpb.EdgeDirection) (*p
 		}
 		return nil
 	})
-	return peer.EncodeJSON(explanation, err)
+	return explanation, err
 }
 
-// CompareContract implements peerpb.CoordinatorServer. It refuses a contract with a new watched key that does not parse.
-func (p *Service) CompareContract(ctx context.Context, request *peerpb.JSON) (*peerpb.JSON, error) {
-	proposed, err := peer.DecodeJSON[contract.Contract](request, nil)
-	if err != nil {
-		return nil, err
-	}
+// CompareContract serves peercall.CompareContract. It refuses a contract with a new watched key that does not parse.
+func (p *Service) CompareContract(ctx context.Context, proposed contract.Contract) (api.ContractChange, error) {
 	current := p.store.State().Catalog
 	newest, _ := current.NewestContract()
 	var proposals map[string][]byte
 	// The other shards' statistics have only the watched keys and the packet lengths that the current contract needs.
 	hasNewWatch := slices.ContainsFunc(proposed.Watches, func(watch contract.Watch) bool { return !newest.HasWatchedKey(watch) })
 	if p.replica.IsLeader() && (hasNewWatch || proposed.HasByteTarget()) {
-		proposals = p.fetchProposals(ctx, current, request)
+		proposals = p.fetchProposals(ctx, current, proposed)
 	}
 	var change api.ContractChange
-	err = p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
+	err := p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
 		customers, err := p.customers.LoadNames(p.catalog.NewestSchema())
 		if err != nil {
 			return err
@@ -80,11 +76,11 @@ func (p *Service) CompareContract(ctx context.Context, request *peerpb.JSON) (*p
 		change = api.ContractChange{Current: planner.Explain(now), Proposed: planner.DryRun(now, proposed, p.readNewestEpoch(), proposals)}
 		return nil
 	})
-	return peer.EncodeJSON(change, err)
+	return change, err
 }
 
 // fetchProposals returns the ReadProposedStatistics of each other shard of the layer that has edges and replies within proposalTimeout.
-func (p *Service) fetchProposals(ctx context.Context, current *catalog.Catalog, request *peerpb.JSON) map[string][]byte {
+func (p *Service) fetchProposals(ctx context.Context, current *catalog.Catalog, proposed contract.Contract) map[string][]byte {
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
 	proposals := map[string][]byte{}
@@ -93,7 +89,7 @@ func (p *Service) fetchProposals(ctx context.Context, current *catalog.Catalog, 
 	for shard, edgeCount := range p.countLayerEdges(current) {
 		if shard != p.shard && edgeCount > 0 {
 			group.Go(func() {
-				reply, _ := p.peers.CallLeader(shard).ReadProposedStatistics(ctx, request) // The dry run names a shard that fails.
+				reply, _ := peercall.ReadProposedStatistics.Call(ctx, p.peers.CallLeader(shard), proposed) // The dry run names a shard that fails.
 				mutex.Lock()
 				defer mutex.Unlock()
 				proposals[strconv.Itoa(shard)] = reply.GetEncoded()
@@ -104,14 +100,10 @@ func (p *Service) fetchProposals(ctx context.Context, current *catalog.Catalog, 
 	return proposals
 }
 
-// ReadProposedStatistics implements peerpb.CoordinatorServer.
-func (p *Service) ReadProposedStatistics(_ context.Context, request *peerpb.JSON) (*peerpb.ShardStatistics, error) {
-	proposed, err := peer.DecodeJSON[contract.Contract](request, nil)
-	if err != nil {
-		return nil, err
-	}
+// ReadProposedStatistics serves peercall.ReadProposedStatistics.
+func (p *Service) ReadProposedStatistics(_ context.Context, proposed contract.Contract) (*peerpb.ShardStatistics, error) {
 	reply := &peerpb.ShardStatistics{Shard: int32(p.shard)}
-	err = p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
+	err := p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
 		reply.Encoded = planner.ExportProposal(now, proposed, p.readWatchedEpoch(proposed))
 		return nil
 	})

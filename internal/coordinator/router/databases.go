@@ -10,11 +10,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/stats/query"
-	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
 const (
@@ -34,8 +33,8 @@ type referenceBuilds struct {
 	checkedAt time.Time
 }
 
-// ListDatabases implements peerpb.CoordinatorServer.
-func (r *Router) ListDatabases(context.Context, *emptypb.Empty) (*peerpb.JSON, error) {
+// ListDatabases serves peercall.ListDatabases.
+func (r *Router) ListDatabases(context.Context, *emptypb.Empty) ([]geo.Build, error) {
 	if !r.replica.IsLeader() {
 		return nil, errortype.ErrNotLeader
 	}
@@ -43,7 +42,7 @@ func (r *Router) ListDatabases(context.Context, *emptypb.Empty) (*peerpb.JSON, e
 	for _, database := range r.databases {
 		builds = append(builds, database.Build)
 	}
-	return peer.EncodeJSON(builds, nil)
+	return builds, nil
 }
 
 // checkBuilds returns an error unless the first shard's leader has each of builds.
@@ -81,7 +80,7 @@ func (r *Router) loadReferenceBuilds(ctx context.Context) (_ []geo.Build, shard 
 	readBuilds := func(number int) error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), referenceTimeout)
 		defer cancel()
-		builds, err := peer.DecodeJSON[[]geo.Build](r.peers.CallLeader(number).ListDatabases(ctx, &emptypb.Empty{}))
+		builds, err := peercall.ListDatabases.Call(ctx, r.peers.CallLeader(number), &emptypb.Empty{})
 		if err == nil {
 			reference.builds, reference.shard = builds, number
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/planning"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -39,7 +39,7 @@ func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, f
 		calls.Go(func() {
 			// Without its confirmation, the shard's roster may be older than that of state.
 			if shards[index] = r.confirmShard(ctx, state, number, new(atomic.Pointer[peerpb.Sender])); shards[index].Confirmation != nil {
-				if replied, err := peer.DecodeJSON[[]api.RegionLoad](r.peers.ReadLeader(number).ReadRegionLoads(ctx, request)); err == nil {
+				if replied, err := peercall.ReadRegionLoads.Call(ctx, r.peers.ReadLeader(number), request); err == nil {
 					loads[index] = replied
 				}
 			}
@@ -107,7 +107,7 @@ func (r *Router) EdgeLoads(ctx context.Context, direction traffic.Direction, epo
 	if err := r.epochs.CheckEnded(epoch); err != nil {
 		return nil, err
 	}
-	loads, err := peer.DecodeJSON[[]api.EdgeLoad](r.peers.ReadShard(number).ReadEdgeLoads(ctx, &peerpb.RegionEpoch{Region: region, Epoch: int64(epoch), Direction: uint32(direction)}))
+	loads, err := peercall.ReadEdgeLoads.Call(ctx, r.peers.ReadShard(number), &peerpb.RegionEpoch{Region: region, Epoch: int64(epoch), Direction: uint32(direction)})
 	amendEdgeLoads(state.Catalog, epoch, loads)
 	return loads, err
 }

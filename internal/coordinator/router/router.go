@@ -12,7 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/pulling"
 	"github.com/rivermark/sketchmon/internal/coordinator/rowquery"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
@@ -114,5 +114,5 @@ func (r *Router) Explain(ctx context.Context, direction traffic.Direction, name 
 	if edge == nil || edge.IsRemoved() {
 		return allocator.EdgeExplanation{}, fmt.Errorf("%w: edge %q is not enrolled", query.ErrNotFound, name)
 	}
-	return peer.DecodeJSON[allocator.EdgeExplanation](r.peers.CallLeader(edge.Shard).ExplainEdge(ctx, &peerpb.EdgeDirection{Id: uint32(edge.ID), Direction: uint32(direction)}))
+	return peercall.ExplainEdge.Call(ctx, r.peers.CallLeader(edge.Shard), &peerpb.EdgeDirection{Id: uint32(edge.ID), Direction: uint32(direction)})
 }

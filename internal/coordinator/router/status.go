@@ -15,7 +15,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/catalogsync"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -40,7 +40,7 @@ func (r *Router) newReport(state *store.State) *peerpb.Report {
 	for _, id := range r.ingest.ListUnknownEdges() {
 		unknownEdgeIDs = append(unknownEdgeIDs, uint32(id))
 	}
-	hosts, _ := peer.EncodeJSON(limitHosts(r.listLocalHosts()), nil) // The type always encodes.
+	hosts, _ := peercall.UnenrolledHosts.Encode(limitHosts(r.listLocalHosts())) // The type always encodes.
 	return &peerpb.Report{
 		UnenrolledHosts:    hosts,
 		Backup:             r.encodeBackupStatus(),
@@ -145,7 +145,7 @@ func (r *Router) fetchAllocation(ctx context.Context, listsAllRegions bool) *all
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	planner := r.peers.CallLeader(r.store.State().Catalog.FindPlanningShard(query.FindLayer(ctx)))
-	allocation, err := peer.DecodeJSON[allocator.FleetExplanation](planner.ExplainFleet(ctx, &peerpb.ExplanationRequest{ListsAllRegions: listsAllRegions}))
+	allocation, err := peercall.ExplainFleet.Call(ctx, planner, &peerpb.ExplanationRequest{ListsAllRegions: listsAllRegions})
 	if err != nil {
 		return nil
 	}

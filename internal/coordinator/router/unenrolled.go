@@ -5,7 +5,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 )
 
 // listLocalHosts returns the hosts that this coordinator knows and the catalog lacks.
@@ -31,7 +31,7 @@ func (r *Router) listUnenrolledHosts(current *catalog.Catalog) (hosts []api.Unen
 	hosts = append(hosts, r.listLocalHosts()...)
 	for _, report := range r.listRecentReports(current) {
 		if encoded := report.GetUnenrolledHosts(); encoded != nil {
-			reported, _ := peer.DecodeJSON[[]api.UnenrolledHost](encoded, nil) // Status does without a malformed list.
+			reported, _ := peercall.UnenrolledHosts.Decode(encoded) // Status does without a malformed list.
 			hosts = append(hosts, reported...)
 		}
 	}
