@@ -13,6 +13,18 @@ About 45 packages stood side by side under `internal/`, and imports crossed the 
 
 The aim was 1,000 fewer lines of non-test code. With the features, that code went from 30,409 lines at b89c8a0 to 49,636. About 1,650 of those come from giving unrelated assignments their own lines, which took them from 17.2 to 1.9 per 1,000 lines. One launcher and one auditor took about 200 lines more than the two of each before. Comments went from 0.123 to 0.133 a line, against an aim of 0.38.
 
+## The parts' dependencies
+
+Seven packages held a `*member.Member`, and through it the store, the Raft node, the clock, the polls and the calls to other shards. No signature showed which of those a type used.
+
+| Option | Verdict |
+| --- | --- |
+| One interface for each package | Not taken. That of `catalogsync` would have nearly 40 methods, and be the same service locator under another name. |
+| Split `Member` into a type for each role | Not taken. Calls need the polls, the generations and the store, and polls need the calls, so the types would refer to each other. |
+| Each package declares an interface for each role, with only the methods that it calls | Chosen. A type has a field for each role that it uses. `Member` implements most roles, and `test/layout` keeps its name out of the parts. The cost is a `dependencies.go` in each package, and those resemble each other. |
+
+A search for functions that read the store's state twice found three in which that served no purpose: the status, its report, and the download of a customer map. The others read it again on purpose, after a barrier, a proposal or a read that retention can overtake.
+
 ## Speed
 
 `sketchmon bench --epochs 4 --warmup 2 --interval-epochs 1`, which is 4,000 edges of `steady` on one 32-core AMD EPYC virtual machine, in alternating runs. The host made the runs wait for CPU for 9, 1 and 9 s at b89c8a0, and for 4, 63 and 26 s at 19b2996, so the times are not on equal terms.

@@ -16,7 +16,29 @@ The hedge delay is an option of each method in `peer.proto`. A call to the coord
 
 Values whose canonical form is JSON (API types, and catalog changes, which the log stores as JSON) travel as JSON in a `bytes` field. Mirroring them in protobuf would make each new field three edits. The cost is that a local fleet view or explanation is encoded once more; that was not measured.
 
-The planners' statistics and limits were gob, and are now JSON too. A protobuf mirror would repeat about ten nested private types of the solver. Plain JSON does not do, because a weight can be infinite and watches are keyed by a struct, so both are written as strings.
+The planners' statistics and limits were gob, and became JSON too. A protobuf mirror would repeat about ten nested private types of the solver. Plain JSON does not do, because a weight can be infinite and watches are keyed by a struct, so both are written as strings.
+
+## Typing the calls that carry JSON
+
+29 methods took or returned `peerpb.JSON`. Only a comment named the Go type, and about 90 call sites encoded or decoded it, so a mismatch compiled and then decoded to zero values. Release 94e35a2e serves 28 of them, and a rolling upgrade needs them in both directions.
+
+| Option | Result |
+| --- | --- |
+| A protobuf message for each | Not built. Each of the 28 would keep its JSON form until feature version 4, beside mirrors of the API's and the catalog's types. |
+| A table of untyped handlers, filled at start-up | Not built. A missing handler would compile. |
+| One declaration for each method, in package `peercall` | Chosen. `peercall.CommitMove.Call(ctx, client, change)` and the handler have the declared types, and the wire format is unchanged. `peerServer` adapts each handler in one line, and does not compile without it. |
+| Protobuf for what is new or hot | Chosen for `CommitActivation`, `MemberState` and the planners' statistics. A test fills every field by reflection, so a field that a mirror lacks fails it. |
+
+The compiler found one pair that differed: `ListFirings` replied with stored evidence as raw JSON, which its caller read as `alert.Alert`. That was intended, and is now the type `Firing`.
+
+The statistics are the only value with two forms. Below feature version 4 a sender converts its message to JSON, and a receiver converts that back, in 25 lines. Limits, proposals and checkpoints stay JSON. `BenchmarkExchangeManyRegions` (20,000 edges, `-cpu 1`, three alternating runs, wall time on a machine with a load average of 110 on 32 cores):
+
+| Form | Export (ms) | Import (ms) | Size (kB) |
+| --- | --- | --- | --- |
+| JSON | 16.2, 12.8, 12.0 | 9.4, 11.5, 13.7 | 744 |
+| Protobuf | 5.4, 5.4, 5.5 | 1.8, 2.1, 1.8 | 276 |
+
+Marshaling and unmarshaling also left the planner's mutex. The effect on a cluster of 100,000 edges was not measured, nor the slower path through both forms during an upgrade.
 
 ## Mixed versions
 

@@ -8,6 +8,7 @@ package peerpb
 
 import (
 	historypb "github.com/rivermark/sketchmon/proto/historypb"
+	planpb "github.com/rivermark/sketchmon/proto/planpb"
 	querypb "github.com/rivermark/sketchmon/proto/querypb"
 	rowpb "github.com/rivermark/sketchmon/proto/rowpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -2356,7 +2357,9 @@ func (x *EdgeDirection) GetDirection() uint32 {
 type ShardStatistics struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The planner of the shard encodes it. It is omitted if the last reply had this id.
+	// It is omitted if the last reply had this id.
+	Statistics *planpb.Statistics `protobuf:"bytes,4,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	// JSON in place of statistics: in a reply of ReadProposedStatistics, and below feature version 4.
 	Encoded []byte `protobuf:"bytes,2,opt,name=encoded,proto3" json:"encoded,omitempty"`
 	// A random number that changes with the statistics.
 	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
@@ -2399,6 +2402,13 @@ func (x *ShardStatistics) GetShard() int32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *ShardStatistics) GetStatistics() *planpb.Statistics {
+	if x != nil {
+		return x.Statistics
+	}
+	return nil
 }
 
 func (x *ShardStatistics) GetEncoded() []byte {
@@ -4293,7 +4303,7 @@ var File_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11peerpb/peer.proto\x12\x11sketchmon.peer.v2\x1a google/protobuf/descriptor.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17historypb/history.proto\x1a\x12querypb/pull.proto\x1a\x13querypb/query.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"5\n" +
+	"\x11peerpb/peer.proto\x12\x11sketchmon.peer.v2\x1a google/protobuf/descriptor.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17historypb/history.proto\x1a\x11planpb/plan.proto\x1a\x12querypb/pull.proto\x1a\x13querypb/query.proto\x1a\x16querypb/standing.proto\x1a\x0frowpb/row.proto\"5\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\x05R\x06status\"\x1c\n" +
@@ -4510,9 +4520,12 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"late_edges\x18\x04 \x03(\rR\tlateEdges\"=\n" +
 	"\rEdgeDirection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1c\n" +
-	"\tdirection\x18\x02 \x01(\rR\tdirection\"Q\n" +
+	"\tdirection\x18\x02 \x01(\rR\tdirection\"\x90\x01\n" +
 	"\x0fShardStatistics\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x18\n" +
+	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12=\n" +
+	"\n" +
+	"statistics\x18\x04 \x01(\v2\x1d.sketchmon.plan.v1.StatisticsR\n" +
+	"statistics\x12\x18\n" +
 	"\aencoded\x18\x02 \x01(\fR\aencoded\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\"N\n" +
 	"\rFleetSolution\x12\x18\n" +
@@ -4803,17 +4816,18 @@ var file_peerpb_peer_proto_goTypes = []any{
 	nil,                                // 67: sketchmon.peer.v2.Blob.PartsEntry
 	(*Amendment_Span)(nil),             // 68: sketchmon.peer.v2.Amendment.Span
 	(*historypb.Usage)(nil),            // 69: sketchmon.history.v1.Usage
-	(*querypb.ShardRequest)(nil),       // 70: sketchmon.query.v1.ShardRequest
-	(*querypb.PullRequest)(nil),        // 71: sketchmon.query.v1.PullRequest
-	(*querypb.PullReply)(nil),          // 72: sketchmon.query.v1.PullReply
-	(*querypb.ShardReply)(nil),         // 73: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 74: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 75: sketchmon.query.v1.StandingReport
-	(*rowpb.ExportPage)(nil),           // 76: sketchmon.row.v1.ExportPage
-	(*rowpb.Block)(nil),                // 77: sketchmon.row.v1.Block
-	(*descriptorpb.MethodOptions)(nil), // 78: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 79: google.protobuf.Empty
-	(*rowpb.SubmitResponse)(nil),       // 80: sketchmon.row.v1.SubmitResponse
+	(*planpb.Statistics)(nil),          // 70: sketchmon.plan.v1.Statistics
+	(*querypb.ShardRequest)(nil),       // 71: sketchmon.query.v1.ShardRequest
+	(*querypb.PullRequest)(nil),        // 72: sketchmon.query.v1.PullRequest
+	(*querypb.PullReply)(nil),          // 73: sketchmon.query.v1.PullReply
+	(*querypb.ShardReply)(nil),         // 74: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 75: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 76: sketchmon.query.v1.StandingReport
+	(*rowpb.ExportPage)(nil),           // 77: sketchmon.row.v1.ExportPage
+	(*rowpb.Block)(nil),                // 78: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 79: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 80: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 81: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,   // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
@@ -4839,158 +4853,159 @@ var file_peerpb_peer_proto_depIdxs = []int32{
 	27,  // 20: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
 	67,  // 21: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
 	32,  // 22: sketchmon.peer.v2.MinuteRevisions.minutes:type_name -> sketchmon.peer.v2.MinuteRevision
-	36,  // 23: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	38,  // 24: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
-	36,  // 25: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
-	36,  // 26: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	70,  // 27: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
-	71,  // 28: sketchmon.peer.v2.PullCalls.requests:type_name -> sketchmon.query.v1.PullRequest
-	72,  // 29: sketchmon.peer.v2.PullReplies.replies:type_name -> sketchmon.query.v1.PullReply
-	36,  // 30: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	36,  // 31: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	73,  // 32: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	70,  // 33: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
-	73,  // 34: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
-	74,  // 35: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
-	55,  // 36: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	75,  // 37: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	36,  // 38: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
-	76,  // 39: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
-	77,  // 40: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
-	62,  // 41: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
-	68,  // 42: sketchmon.peer.v2.Amendment.spans:type_name -> sketchmon.peer.v2.Amendment.Span
-	78,  // 43: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	79,  // 44: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	55,  // 45: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	56,  // 46: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	79,  // 47: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	6,   // 48: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	6,   // 49: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	21,  // 50: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	36,  // 51: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	37,  // 52: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	37,  // 53: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	79,  // 54: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	17,  // 55: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	18,  // 56: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	19,  // 57: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	15,  // 58: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.ActivationCommit
-	1,   // 59: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	25,  // 60: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 61: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 62: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 63: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 64: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	60,  // 65: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
-	60,  // 66: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
-	62,  // 67: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
-	61,  // 68: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
-	1,   // 69: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,   // 70: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,   // 71: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	26,  // 72: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
-	1,   // 73: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,   // 74: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,   // 75: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	23,  // 76: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
-	64,  // 77: sketchmon.peer.v2.Coordinator.CommitAmendment:input_type -> sketchmon.peer.v2.Amendment
-	25,  // 78: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 79: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	28,  // 80: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,   // 81: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,   // 82: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	29,  // 83: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	30,  // 84: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	40,  // 85: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	59,  // 86: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
-	79,  // 87: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	52,  // 88: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
-	33,  // 89: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,   // 90: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,   // 91: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	34,  // 92: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	44,  // 93: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	44,  // 94: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
-	44,  // 95: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
-	47,  // 96: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	45,  // 97: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
-	36,  // 98: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	51,  // 99: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	53,  // 100: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	79,  // 101: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
-	1,   // 102: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	41,  // 103: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,   // 104: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	53,  // 105: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	54,  // 106: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,   // 107: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	57,  // 108: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	57,  // 109: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	6,   // 110: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	79,  // 111: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,   // 112: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	22,  // 113: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	51,  // 114: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
-	39,  // 115: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	39,  // 116: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	7,   // 117: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	16,  // 118: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	7,   // 119: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	79,  // 120: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	20,  // 121: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	79,  // 122: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,   // 123: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,   // 124: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	79,  // 125: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	79,  // 126: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	79,  // 127: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	79,  // 128: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
-	79,  // 129: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
-	79,  // 130: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
-	63,  // 131: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
-	1,   // 132: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,   // 133: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,   // 134: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	79,  // 135: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
-	1,   // 136: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	79,  // 137: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	79,  // 138: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	23,  // 139: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
-	79,  // 140: sketchmon.peer.v2.Coordinator.CommitAmendment:output_type -> google.protobuf.Empty
-	1,   // 141: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	51,  // 142: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,   // 143: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	79,  // 144: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,   // 145: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	30,  // 146: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	79,  // 147: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	43,  // 148: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	80,  // 149: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,   // 150: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,   // 151: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,   // 152: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,   // 153: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	34,  // 154: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	35,  // 155: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	49,  // 156: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	50,  // 157: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
-	58,  // 158: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
-	48,  // 159: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	46,  // 160: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
-	49,  // 161: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	79,  // 162: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,   // 163: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	31,  // 164: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
-	1,   // 165: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	42,  // 166: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,   // 167: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,   // 168: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,   // 169: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	107, // [107:170] is the sub-list for method output_type
-	44,  // [44:107] is the sub-list for method input_type
-	44,  // [44:44] is the sub-list for extension type_name
-	43,  // [43:44] is the sub-list for extension extendee
-	0,   // [0:43] is the sub-list for field type_name
+	70,  // 23: sketchmon.peer.v2.ShardStatistics.statistics:type_name -> sketchmon.plan.v1.Statistics
+	36,  // 24: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	38,  // 25: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
+	36,  // 26: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
+	36,  // 27: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	71,  // 28: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	72,  // 29: sketchmon.peer.v2.PullCalls.requests:type_name -> sketchmon.query.v1.PullRequest
+	73,  // 30: sketchmon.peer.v2.PullReplies.replies:type_name -> sketchmon.query.v1.PullReply
+	36,  // 31: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	36,  // 32: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
+	74,  // 33: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	71,  // 34: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
+	74,  // 35: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
+	75,  // 36: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	55,  // 37: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
+	76,  // 38: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	36,  // 39: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
+	77,  // 40: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
+	78,  // 41: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	62,  // 42: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
+	68,  // 43: sketchmon.peer.v2.Amendment.spans:type_name -> sketchmon.peer.v2.Amendment.Span
+	79,  // 44: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	80,  // 45: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	55,  // 46: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	56,  // 47: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	80,  // 48: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	6,   // 49: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	6,   // 50: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	21,  // 51: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	36,  // 52: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	37,  // 53: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	37,  // 54: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	80,  // 55: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	17,  // 56: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	18,  // 57: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	19,  // 58: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	15,  // 59: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.ActivationCommit
+	1,   // 60: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	25,  // 61: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	25,  // 62: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	25,  // 63: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	25,  // 64: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	25,  // 65: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	60,  // 66: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
+	60,  // 67: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
+	62,  // 68: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
+	61,  // 69: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
+	1,   // 70: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,   // 71: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,   // 72: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	26,  // 73: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
+	1,   // 74: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,   // 75: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,   // 76: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	23,  // 77: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
+	64,  // 78: sketchmon.peer.v2.Coordinator.CommitAmendment:input_type -> sketchmon.peer.v2.Amendment
+	25,  // 79: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	25,  // 80: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	28,  // 81: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,   // 82: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,   // 83: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	29,  // 84: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	30,  // 85: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	40,  // 86: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	59,  // 87: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	80,  // 88: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	52,  // 89: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
+	33,  // 90: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,   // 91: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,   // 92: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	34,  // 93: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	44,  // 94: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	44,  // 95: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
+	44,  // 96: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
+	47,  // 97: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	45,  // 98: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
+	36,  // 99: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	51,  // 100: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	53,  // 101: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	80,  // 102: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
+	1,   // 103: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	41,  // 104: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,   // 105: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	53,  // 106: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	54,  // 107: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,   // 108: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	57,  // 109: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	57,  // 110: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	6,   // 111: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	80,  // 112: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,   // 113: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	22,  // 114: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	51,  // 115: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.Epoch
+	39,  // 116: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	39,  // 117: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	7,   // 118: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	16,  // 119: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	7,   // 120: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	80,  // 121: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	20,  // 122: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	80,  // 123: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,   // 124: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,   // 125: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	80,  // 126: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	80,  // 127: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	80,  // 128: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	80,  // 129: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
+	80,  // 130: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
+	80,  // 131: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
+	63,  // 132: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
+	1,   // 133: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,   // 134: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,   // 135: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	80,  // 136: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
+	1,   // 137: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	80,  // 138: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	80,  // 139: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	23,  // 140: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
+	80,  // 141: sketchmon.peer.v2.Coordinator.CommitAmendment:output_type -> google.protobuf.Empty
+	1,   // 142: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	51,  // 143: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,   // 144: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	80,  // 145: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,   // 146: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	30,  // 147: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	80,  // 148: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	43,  // 149: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	81,  // 150: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,   // 151: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,   // 152: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,   // 153: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,   // 154: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	34,  // 155: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	35,  // 156: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	49,  // 157: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	50,  // 158: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
+	58,  // 159: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
+	48,  // 160: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	46,  // 161: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
+	49,  // 162: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	80,  // 163: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,   // 164: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	31,  // 165: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
+	1,   // 166: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	42,  // 167: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,   // 168: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,   // 169: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,   // 170: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	108, // [108:171] is the sub-list for method output_type
+	45,  // [45:108] is the sub-list for method input_type
+	45,  // [45:45] is the sub-list for extension type_name
+	44,  // [44:45] is the sub-list for extension extendee
+	0,   // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }

@@ -41,7 +41,7 @@ var rules = []struct {
 	{
 		importers: patterns{"/stats"},
 		forbidden: patterns{wholeModule},
-		allowed:   slices.Concat(sharedValues, patterns{"/stats", "/parallel", "/querybudget", "/proto/querypb", "/proto/rowpb"}),
+		allowed:   slices.Concat(sharedValues, patterns{"/stats", "/parallel", "/querybudget", "/proto/planpb", "/proto/querypb", "/proto/rowpb"}),
 		reason:    "the edge, the coordinator and the simulator run the same statistics, so they depend on none of them",
 	},
 	{

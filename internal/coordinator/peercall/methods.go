@@ -13,7 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// Release 94e35a2e fixes the JSON of these types, so a change to one may only add optional fields.
+// Release 94e35a2e reads and writes the JSON of these types, so a change to one may only add optional fields.
 // peer.proto states what each method does, and who serves it.
 
 type client = peerpb.CoordinatorClient

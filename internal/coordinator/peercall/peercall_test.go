@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"reflect"
-	"strconv"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -67,11 +66,10 @@ func TestMalformedRequestDoesNotReachHandler(t *testing.T) {
 
 // A field that is added to one of the catalog's types fails this test until its message has it too.
 func TestCatalogMessagesKeepEveryField(t *testing.T) {
-	var expected struct {
+	expected := testkit.NewFilled[struct {
 		Commit     ActivationCommit
 		Recoveries catalog.Recoveries
-	}
-	fillDistinctValues(reflect.ValueOf(&expected).Elem(), new(0))
+	}]()
 	message, err := encodeActivationCommit(expected.Commit)
 	testkit.RequireNoError(t, err)
 	if actual, err := decodeActivationCommit(message); err != nil || !reflect.DeepEqual(actual, expected.Commit) {
@@ -79,26 +77,5 @@ func TestCatalogMessagesKeepEveryField(t *testing.T) {
 	}
 	if actual := DecodeRecoveries(EncodeRecoveries(expected.Recoveries)); !reflect.DeepEqual(actual, expected.Recoveries) {
 		t.Errorf("decoded %+v, expected %+v", actual, expected.Recoveries)
-	}
-}
-
-// fillDistinctValues sets every number and string in value from counter. It panics on a kind that it does not know.
-func fillDistinctValues(value reflect.Value, counter *int) {
-	*counter++
-	switch value.Kind() {
-	case reflect.Struct:
-		for _, field := range value.Fields() {
-			fillDistinctValues(field, counter)
-		}
-	case reflect.Slice:
-		value.Set(reflect.MakeSlice(value.Type(), 2, 2))
-		fillDistinctValues(value.Index(0), counter)
-		fillDistinctValues(value.Index(1), counter)
-	case reflect.Bool:
-		value.SetBool(true)
-	case reflect.String:
-		value.SetString(strconv.Itoa(*counter))
-	default:
-		value.Set(reflect.ValueOf(*counter).Convert(value.Type()))
 	}
 }

@@ -12,21 +12,26 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// statisticsSender omits the statistics that the first shard has. They take about 200 kB for
-// 11,000 edges, and are unchanged in most exchanges. See journal/burst-costs.md.
+// statisticsSender omits the statistics that the first shard has. They are unchanged in most
+// exchanges. See journal/burst-costs.md.
 type statisticsSender struct {
 	version allocator.StatisticsVersion
 	// id stands for version, and confirmedID is the FleetSolution.StatisticsId of the last reply.
 	id, confirmedID uint64
 }
 
-func (s *statisticsSender) buildRequest(shard int, planner *allocator.Duplex, now time.Time) *peerpb.ShardStatistics {
+// buildRequest encodes the statistics as JSON below the cluster's featureVersion 4, since the receiver may then be of release 94e35a2e.
+func (s *statisticsSender) buildRequest(shard, featureVersion int, planner *allocator.Duplex, now time.Time) *peerpb.ShardStatistics {
 	if version := planner.FindStatisticsVersion(now); version != s.version || s.id == 0 {
 		s.version, s.id = version, rand.Uint64()|1
 	}
 	request := &peerpb.ShardStatistics{Shard: int32(shard), Id: s.id}
-	if s.confirmedID != s.id {
-		request.Encoded = planner.ExportStatistics(now)
+	switch {
+	case s.confirmedID == s.id:
+	case featureVersion < catalog.FourthFeatureVersion:
+		request.Encoded = allocator.EncodeStatisticsJSON(planner.ExportStatistics(now))
+	default:
+		request.Statistics = planner.ExportStatistics(now)
 	}
 	return request
 }
@@ -61,7 +66,7 @@ func (p *Service) ExchangeLimits(ctx context.Context) {
 		}
 		var request *peerpb.ShardStatistics
 		if p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
-			request = sender.buildRequest(p.shard, planner, now)
+			request = sender.buildRequest(p.shard, current.FeatureVersion(), planner, now)
 			return nil
 		}) != nil {
 			return nil //nolint:nilerr // Only a leader has statistics, and Run reports any other error.
@@ -86,11 +91,17 @@ func (p *Service) ExchangeStatistics(_ context.Context, request *peerpb.ShardSta
 
 // receiveStatistics gives request to planner, and records its ID in importedIDs.
 func receiveStatistics(planner *allocator.Duplex, importedIDs map[int32]uint64, request *peerpb.ShardStatistics) (*peerpb.FleetSolution, error) {
-	shard := strconv.Itoa(int(request.Shard))
+	shard, statistics := strconv.Itoa(int(request.Shard)), request.Statistics
+	if len(request.Encoded) > 0 {
+		var err error
+		if statistics, err = allocator.DecodeStatisticsJSON(request.Encoded); err != nil {
+			return nil, err
+		}
+	}
 	switch {
-	case len(request.Encoded) > 0:
+	case statistics != nil:
 		delete(importedIDs, request.Shard)
-		if err := planner.ImportStatistics(shard, request.Encoded); err != nil {
+		if err := planner.ImportStatistics(shard, statistics); err != nil {
 			return nil, err
 		}
 		importedIDs[request.Shard] = request.Id

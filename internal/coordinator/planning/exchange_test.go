@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -15,14 +16,15 @@ import (
 // testExchange has the planners of the first and the second shard, with one edge each.
 type testExchange struct {
 	*testing.T
-	now           time.Time
-	first, second *allocator.Duplex
-	importedIDs   map[int32]uint64
-	sender        statisticsSender
+	now            time.Time
+	first, second  *allocator.Duplex
+	importedIDs    map[int32]uint64
+	sender         statisticsSender
+	featureVersion int
 }
 
 func newTestExchange(t *testing.T) *testExchange {
-	e := &testExchange{T: t, now: traffic.Epoch(1000).Start(), importedIDs: map[int32]uint64{}}
+	e := &testExchange{T: t, now: traffic.Epoch(1000).Start(), importedIDs: map[int32]uint64{}, featureVersion: catalog.FeatureVersion}
 	e.first, e.second = e.newPlanner(1), e.newPlanner(2)
 	return e
 }
@@ -39,7 +41,7 @@ func (e *testExchange) runStep() (*peerpb.ShardStatistics, *peerpb.FleetSolution
 	e.now = e.now.Add(allocator.PlanInterval)
 	e.first.Plan(e.now)
 	e.second.Plan(e.now)
-	request := e.sender.buildRequest(1, e.second, e.now)
+	request := e.sender.buildRequest(1, e.featureVersion, e.second, e.now)
 	solution, err := receiveStatistics(e.first, e.importedIDs, request)
 	testkit.RequireNoError(e, err)
 	testkit.RequireNoError(e, e.second.ImportLimits(solution.Encoded))
@@ -48,8 +50,9 @@ func (e *testExchange) runStep() (*peerpb.ShardStatistics, *peerpb.FleetSolution
 }
 
 // The statistics are unchanged for longer than the allocator's timeout for a silent shard.
-func TestOmittedStatisticsGiveTheSameLimits(t *testing.T) {
+func TestOmittedStatisticsAndJSONGiveTheSameLimits(t *testing.T) {
 	actual, expected := newTestExchange(t), newTestExchange(t)
+	expected.featureVersion = catalog.ThirdFeatureVersion // so that it sends JSON
 	sentCount := 0
 	for step := range 80 {
 		for _, e := range []*testExchange{actual, expected} {
@@ -62,10 +65,14 @@ func TestOmittedStatisticsGiveTheSameLimits(t *testing.T) {
 		}
 		expected.sender.confirmedID = 0 // as after a reply of the previous release
 		request, actualLimits := actual.runStep()
-		if _, expectedLimits := expected.runStep(); !reflect.DeepEqual(actualLimits.Encoded, expectedLimits.Encoded) {
+		jsonRequest, expectedLimits := expected.runStep()
+		if len(jsonRequest.Encoded) == 0 || jsonRequest.Statistics != nil || len(request.Encoded) > 0 {
+			t.Fatalf("in step %d the requests are %v and %v, expected JSON only in the second", step, request, jsonRequest)
+		}
+		if !reflect.DeepEqual(actualLimits.Encoded, expectedLimits.Encoded) {
 			t.Fatalf("in step %d the limits are %s, expected %s", step, actualLimits.Encoded, expectedLimits.Encoded)
 		}
-		if len(request.Encoded) > 0 {
+		if request.Statistics != nil {
 			sentCount++
 		}
 	}
@@ -80,8 +87,8 @@ func TestNewFirstLeaderGetsStatisticsBeforeItGivesLimits(t *testing.T) {
 		e.runStep()
 	}
 	e.first, e.importedIDs = e.newPlanner(1), map[int32]uint64{}
-	if request, solution := e.runStep(); len(request.Encoded) > 0 || len(solution.Encoded) > 0 {
-		t.Fatalf("the first call has statistics %q and limits %q, expected neither", request.Encoded, solution.Encoded)
+	if request, solution := e.runStep(); request.Statistics != nil || len(solution.Encoded) > 0 {
+		t.Fatalf("the first call has statistics %q and limits %q, expected neither", request.Statistics, solution.Encoded)
 	}
 	e.runStep()
 	e.runStep()

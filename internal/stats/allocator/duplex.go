@@ -3,6 +3,7 @@ package allocator
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/planpb"
 )
 
 // shareTolerance is the relative change of a direction's share of a fixed budget that is worth new plans.
@@ -234,21 +236,33 @@ func (d *Duplex) explainDirections(explain func(*Planner) FleetExplanation) Flee
 }
 
 // ExportStatistics is as in Planner.
-func (d *Duplex) ExportStatistics(now time.Time) []byte {
-	return d.exportDirections(func(p *Planner) []byte { return p.ExportStatistics(now) })
+func (d *Duplex) ExportStatistics(now time.Time) *planpb.Statistics {
+	message := &planpb.Statistics{Directions: map[uint32]*planpb.LoadStatistics{}}
+	for _, direction := range d.planned.List() {
+		if part := d.Select(direction).ExportStatistics(now); part != nil {
+			message.Directions[uint32(direction)] = part
+		}
+	}
+	return message
 }
 
 // ImportStatistics is as in Planner.
-func (d *Duplex) ImportStatistics(shard string, encoded []byte) error {
+func (d *Duplex) ImportStatistics(shard string, message *planpb.Statistics) (err error) {
 	delete(d.importedDirections, shard)
-	return d.importDirections(encoded, func(p *Planner, part []byte) error {
-		d.planned = d.planned.With(p.direction)
-		err := p.ImportStatistics(shard, part)
-		if err == nil {
-			d.importedDirections[shard] = d.importedDirections[shard].With(p.direction)
+	for number, part := range message.GetDirections() {
+		if number >= traffic.DirectionCount {
+			err = errors.Join(err, fmt.Errorf("the statistics of shard %s have the unknown direction %d", shard, number))
+			continue
 		}
-		return err
-	})
+		direction := traffic.Direction(number)
+		d.planned = d.planned.With(direction)
+		if partErr := d.Select(direction).ImportStatistics(shard, part); partErr != nil {
+			err = errors.Join(err, partErr)
+		} else {
+			d.importedDirections[shard] = d.importedDirections[shard].With(direction)
+		}
+	}
+	return err
 }
 
 // RenewStatistics has the effect of repeating the last ImportStatistics of shard.

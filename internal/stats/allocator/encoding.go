@@ -6,9 +6,12 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/planpb"
 )
 
-// Planners exchange JSON, so that a new field of their statistics or limits needs no second
+// Limits, proposals and checkpoints are JSON, so that a new field needs no second
 // declaration. JSON has neither infinite numbers nor structured keys, so both become strings.
 var (
 	exchangeMarshalers = json.JoinMarshalers(
@@ -53,4 +56,26 @@ func encodeExchange(value any) []byte {
 
 func decodeExchange(encoded []byte, value any) error {
 	return json.Unmarshal(encoded, value, json.WithUnmarshalers(exchangeUnmarshalers))
+}
+
+// EncodeStatisticsJSON returns message in the form that a planner of release 94e35a2e reads.
+func EncodeStatisticsJSON(message *planpb.Statistics) []byte {
+	directions := map[traffic.Direction]*loadStatistics{}
+	for direction, part := range message.GetDirections() {
+		directions[traffic.Direction(direction)] = convertStatisticsMessage(part)
+	}
+	return encodeExchange(directions)
+}
+
+// DecodeStatisticsJSON is the inverse of EncodeStatisticsJSON.
+func DecodeStatisticsJSON(encoded []byte) (*planpb.Statistics, error) {
+	var directions map[traffic.Direction]loadStatistics
+	if err := decodeExchange(encoded, &directions); err != nil {
+		return nil, fmt.Errorf("decode a shard's statistics: %w", err)
+	}
+	message := &planpb.Statistics{Directions: map[uint32]*planpb.LoadStatistics{}}
+	for direction, part := range directions {
+		message.Directions[uint32(direction)] = part.convertToMessage()
+	}
+	return message, nil
 }

@@ -27,3 +27,21 @@ func TestExchangedValuesSurviveUnchanged(t *testing.T) {
 		}
 	}
 }
+
+// Release 94e35a2e encodes each direction by itself, inside an object with the directions' names.
+func TestStatisticsJSONIsThatOfThePreviousRelease(t *testing.T) {
+	expected := testkit.NewFilled[*loadStatistics]()
+	expected.Regions[0].Watches, expected.Regions[1].Watches = map[WatchedKey][]watchGroup{}, map[WatchedKey][]watchGroup{}
+	message, err := DecodeStatisticsJSON([]byte(`{"egress":` + string(encodeExchange(expected)) + "}"))
+	testkit.RequireNoError(t, err)
+	var actual loadStatistics
+	testkit.RequireNoError(t, NewDuplex(1, Config{}).importDirections(EncodeStatisticsJSON(message), func(p *Planner, part []byte) error {
+		if p.direction != traffic.Egress {
+			t.Errorf("the statistics are for %s, expected egress", p.direction)
+		}
+		return decodeExchange(part, &actual)
+	}))
+	if !reflect.DeepEqual(&actual, expected) {
+		t.Errorf("decoded %+v, expected %+v", actual, expected)
+	}
+}

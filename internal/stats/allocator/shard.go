@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/proto/planpb"
 )
 
 // exchangeTimeout is the silence after which two shards count as partitioned from each other.
@@ -128,24 +129,24 @@ func (p *Planner) isWaitingForShards(now time.Time) bool {
 	return p.exchange.limits == nil && p.countUnknownEdges() > 0 && (p.config.NeedsLimits || now.Sub(p.startedAt) <= exchangeTimeout)
 }
 
-// ExportStatistics returns the shard's encoded per-region statistics. Every shard but the first
+// ExportStatistics returns the shard's per-region statistics. Every shard but the first
 // sends them to the first shard's leader, about every PlanInterval. It returns nil while
 // the planner is still learning the loads after an election.
-func (p *Planner) ExportStatistics(now time.Time) []byte {
+func (p *Planner) ExportStatistics(now time.Time) *planpb.LoadStatistics {
 	if !p.isWarm(now) {
 		return nil
 	}
-	return encodeExchange(p.refreshStatistics(now))
+	return p.refreshStatistics(now).convertToMessage()
 }
 
 // ImportStatistics gives the first shard's planner the statistics of another shard. They stay
-// in use until that shard's next ones arrive. Empty statistics are ignored.
-func (p *Planner) ImportStatistics(shard string, encoded []byte) error {
-	if len(encoded) == 0 {
+// in use until that shard's next ones arrive. A nil message is ignored.
+func (p *Planner) ImportStatistics(shard string, message *planpb.LoadStatistics) error {
+	if message == nil {
 		return nil
 	}
-	imported, err := decodeStatistics(shard, encoded)
-	if err != nil {
+	imported := convertStatisticsMessage(message)
+	if err := imported.validate(shard); err != nil {
 		return err
 	}
 	known, isKnown := p.exchange.shards[shard]
@@ -163,14 +164,21 @@ func decodeStatistics(shard string, encoded []byte) (*loadStatistics, error) {
 	if err := decodeExchange(encoded, imported); err != nil {
 		return nil, fmt.Errorf("decode the statistics of shard %s: %w", shard, err)
 	}
-	for _, r := range imported.Regions {
+	if err := imported.validate(shard); err != nil {
+		return nil, err
+	}
+	return imported, nil
+}
+
+func (s *loadStatistics) validate(shard string) error {
+	for _, r := range s.Regions {
 		for _, groups := range r.Watches {
 			if slices.ContainsFunc(groups, func(c watchGroup) bool { return c.GroupIndex < 0 || c.GroupIndex >= len(r.Groups) }) {
-				return nil, fmt.Errorf("statistics of shard %s: a watch in region %s names a group beyond its %d", shard, r.Name, len(r.Groups))
+				return fmt.Errorf("statistics of shard %s: a watch in region %s names a group beyond its %d", shard, r.Name, len(r.Groups))
 			}
 		}
 	}
-	return imported, nil
+	return nil
 }
 
 // ExportLimits returns the encoded fleet limits of the first shard's newest plan: the reply

@@ -7,12 +7,15 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/planpb"
 )
 
 func newByteContract() contract.Contract {
@@ -162,18 +165,23 @@ func BenchmarkExchangeManyRegions(b *testing.B) {
 	for _, edge := range edges {
 		sender.ObserveHint(edge.ID, traffic.Ingress, now, edge.baseRate)
 	}
-	encoded := sender.ExportStatistics(now)
+	export := func() []byte {
+		encoded, err := proto.Marshal(sender.ExportStatistics(now))
+		testkit.RequireNoError(b, err)
+		return encoded
+	}
+	encoded := export()
 	b.Run("export", func(b *testing.B) {
 		for b.Loop() {
-			sender.ExportStatistics(now)
+			export()
 		}
 		b.ReportMetric(float64(len(encoded)), "bytes")
 	})
 	b.Run("import", func(b *testing.B) {
 		for b.Loop() {
-			if err := receiver.ImportStatistics("1", encoded); err != nil {
-				b.Fatal(err)
-			}
+			var message planpb.Statistics
+			testkit.RequireNoError(b, proto.Unmarshal(encoded, &message))
+			testkit.RequireNoError(b, receiver.ImportStatistics("1", &message))
 		}
 	})
 }
