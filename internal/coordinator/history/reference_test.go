@@ -239,20 +239,23 @@ func TestRoundingSortsItsSurvivorsInBoundedMemory(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 8))
 	source := makeRandomTable(random, 100_000)
 	source.keyThresholds = nil
-	random.Shuffle(len(source.entries), func(i, j int) { source.entries[i], source.entries[j] = source.entries[j], source.entries[i] })
 	watched := source.entries[slices.IndexFunc(source.entries, func(entry summary.Entry) bool { return entry.Packets.Value == 1 })]
 	source.watchedKeys = []traffic.Key{watched.Key}
 	var r rounder
-	actual := r.roundItems(&table{}, source, slices.Chunk(listItems(source), blockEntryCount), limitTo(limit), randomSequence(random.Uint64()))
-	if count := len(actual.entries); count < limit*3/4 || count > limit*5/4 || cap(r.candidates) > 5*limit {
-		t.Errorf("%d entries leave %d, and room for %d candidates, with the limit %d", len(source.entries), count, cap(r.candidates), limit)
-	}
-	if !slices.IsSortedFunc(actual.entries, func(a, b summary.Entry) int { return a.Key.Compare(b.Key) }) {
-		t.Error("the survivors are not sorted")
-	}
-	for _, entry := range source.entries {
-		if (entry == watched || entry.Packets.Value > 1.01*r.minSize) && !slices.Contains(actual.entries, entry) {
-			t.Errorf("the watched or heavy entry %+v is missing or changed", entry)
+	streamed := r.roundItems(&table{}, source, slices.Chunk(listItems(source), blockEntryCount), limitTo(limit), randomSequence(random.Uint64()))
+	random.Shuffle(len(source.entries), func(i, j int) { source.entries[i], source.entries[j] = source.entries[j], source.entries[i] })
+	shuffled := r.roundEntries(&table{}, source, slices.Collect(slices.Chunk(source.entries, 30_000)), limitTo(limit), randomSequence(random.Uint64()))
+	for _, actual := range []*table{streamed, shuffled} {
+		if count := len(actual.entries); count < limit*3/4 || count > limit*5/4 || cap(actual.entries) > 5*limit {
+			t.Errorf("%d entries leave %d, and room for %d, with the limit %d", len(source.entries), count, cap(actual.entries), limit)
+		}
+		if !slices.IsSortedFunc(actual.entries, func(a, b summary.Entry) int { return a.Key.Compare(b.Key) }) {
+			t.Error("the survivors are not sorted")
+		}
+		for _, entry := range source.entries {
+			if (entry == watched || entry.Packets.Value > 1.01*r.minSize) && !slices.Contains(actual.entries, entry) {
+				t.Errorf("the watched or heavy entry %+v is missing or changed", entry)
+			}
 		}
 	}
 }

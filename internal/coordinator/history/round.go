@@ -62,23 +62,16 @@ type rounder struct {
 }
 
 type roundingMemory struct {
-	// sizes has the result of recordSize for each entry of roundEntries.
+	// sizes has the result of recordSize for each entry of roundEntries, or for each that the output of roundItems holds.
 	sizes []float32
-	// candidates has the items of roundItems that survive minSize.
-	candidates []candidate
-	// sortOutput sorts keys, and exchanges the memory of its table with that of spare.
-	keys   []summary.IndexedKey
-	sorter summary.KeySorter
-	spare  table
+	// keys has the survivors of roundEntries. Each Index is that among all entries, and blockEnds has the number of those up to each block's end.
+	keys      []summary.IndexedKey
+	blockEnds []int
+	sorter    summary.KeySorter
+	// indexes parallels sizes in roundItems, and selects each entry's random number.
+	indexes []uint32
 	// usedBuckets has those that are not empty.
 	usedBuckets []sizeBucket
-}
-
-type candidate struct {
-	item
-	size float32
-	// index selects the item's random number.
-	index uint32
 }
 
 // thresholdMargin keeps an early threshold below the final one, although findThreshold is approximate.
@@ -99,35 +92,75 @@ func (r *rounder) roundEntries(output, t *table, blocks [][]summary.Entry, limit
 	return r.roundBlocks(output, blocks)
 }
 
-// roundBlocks is roundEntries after reset.
+// roundBlocks is roundEntries after reset. It sorts the keys of the survivors, and so copies each entry once.
 func (r *rounder) roundBlocks(output *table, blocks [][]summary.Entry) *table {
+	r.keys, r.blockEnds = r.keys[:0], r.blockEnds[:0]
 	for _, block := range blocks {
 		start := len(r.sizes)
 		r.sizes = slices.Grow(r.sizes, len(block))[:start+len(block)]
 		for i, sizes := 0, r.sizes[start:]; i < len(block); i++ {
 			sizes[i] = r.recordSize(&block[i])
 		}
+		r.blockEnds = append(r.blockEnds, len(r.sizes))
 	}
 	r.raiseThreshold(len(r.sizes), 1)
-	start, applied := 0, r.startOutput(output)
+	r.keys = slices.Grow(r.keys, min(len(r.sizes), r.limit.maxCount))
+	start := 0
 	for _, block := range blocks {
 		for block := range slices.Chunk(block, blockEntryCount) {
 			var selected [blockEntryCount]uint8
-			survivors := r.selectSurvivors(start, r.sizes[start:start+len(block)], &selected)
-			first := output.extendEntries(len(survivors))
-			for count, i := range survivors {
-				setSurvivor(output, first+count, &block[i], r.parameters.getKeyThreshold(start+int(i)), r.sizes[start+int(i)], applied)
+			for _, i := range r.selectSurvivors(start, r.sizes[start:start+len(block)], &selected) {
+				r.keys = append(r.keys, summary.IndexedKey{Value: block[i].Key.Value, Group: block[i].Key.Group, Index: uint32(start + int(i))})
 			}
 			start += len(block)
 		}
 	}
-	return r.sortOutput(output)
+	if !areSorted(r.keys) {
+		r.sorter.Sort(r.keys)
+	}
+	output.resetTo(r.parameters)
+	r.copySurvivors(output, blocks)
+	return output
 }
 
-// roundItems is roundEntries for blocks of at most blockEntryCount items that can be read only once. The threshold of the items so
-// far only rises, so it drops an item as soon as that fails it, and holds about 1.6 times the limit however large the table is.
+func areSorted(keys []summary.IndexedKey) bool {
+	for i := 1; i < len(keys); i++ {
+		if computeMaskIfAtMost(keys[i-1].Key(), keys[i].Key()) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// copySurvivors gives output the entries of r.keys.
+func (r *rounder) copySurvivors(output *table, blocks [][]summary.Entry) {
+	output.extendEntries(len(r.keys))
+	var sizes [blockEntryCount]float32
+	applied, blockIndex := r.applyThreshold(output), 0
+	for first := 0; first < len(r.keys); first += blockEntryCount {
+		keys := r.keys[first:min(first+blockEntryCount, len(r.keys))]
+		// This loop only copies, so its cache misses overlap.
+		for i, key := range keys {
+			index := int(key.Index)
+			for index >= r.blockEnds[blockIndex] {
+				blockIndex++
+			}
+			for index < r.blockEnds[blockIndex]-len(blocks[blockIndex]) {
+				blockIndex--
+			}
+			block := blocks[blockIndex]
+			output.entries[first+i], sizes[i] = block[index+len(block)-r.blockEnds[blockIndex]], r.sizes[index]
+			output.keyThresholds[first+i] = r.parameters.getKeyThreshold(index)
+		}
+		scaleSurvivors(output, first, sizes[:len(keys)], applied)
+	}
+}
+
+// roundItems is roundEntries for blocks of at most blockEntryCount items that are sorted, and can be read only once. The threshold of the
+// items so far only rises, so it drops an item as soon as that fails it, and holds about 1.6 times the limit however large the table is.
 func (r *rounder) roundItems(output, parameters *table, blocks iter.Seq[[]item], limit tableLimit, random randomSequence) *table {
 	r.reset(parameters, limit, random)
+	output.resetTo(parameters)
 	itemCount, trimmedCount := 0, limit.maxCount
 	var sizes [blockEntryCount]float32
 	var selected [blockEntryCount]uint8
@@ -135,28 +168,26 @@ func (r *rounder) roundItems(output, parameters *table, blocks iter.Seq[[]item],
 		for i := range items {
 			sizes[i] = r.recordSize(&items[i].Entry)
 		}
-		for _, i := range r.selectSurvivors(itemCount, sizes[:len(items)], &selected) {
-			r.candidates = append(r.candidates, candidate{items[i], sizes[i], uint32(itemCount + int(i))})
+		survivors := r.selectSurvivors(itemCount, sizes[:len(items)], &selected)
+		first := output.extendEntries(len(survivors))
+		for count, i := range survivors {
+			output.entries[first+count], output.keyThresholds[first+count] = items[i].Entry, items[i].threshold
+			r.sizes, r.indexes = append(r.sizes, sizes[i]), append(r.indexes, uint32(itemCount+int(i)))
 		}
-		if itemCount += len(items); len(r.candidates)-trimmedCount > limit.maxCount/2 {
+		if itemCount += len(items); len(r.sizes)-trimmedCount > limit.maxCount/2 {
 			r.raiseThreshold(itemCount, thresholdMargin)
-			r.trimCandidates()
-			trimmedCount = len(r.candidates)
+			r.trimOutput(output)
+			trimmedCount = len(r.sizes)
 		}
 	}
 	r.raiseThreshold(itemCount, 1)
-	r.trimCandidates()
-	applied := r.startOutput(output)
-	output.extendEntries(len(r.candidates))
-	for i := range r.candidates {
-		c := &r.candidates[i]
-		setSurvivor(output, i, &c.Entry, c.threshold, c.size, applied)
-	}
-	return r.sortOutput(output)
+	r.trimOutput(output)
+	scaleSurvivors(output, 0, r.sizes, r.applyThreshold(output))
+	return output
 }
 
 func (r *rounder) reset(parameters *table, limit tableLimit, random randomSequence) {
-	r.sizes, r.candidates = r.sizes[:0], r.candidates[:0]
+	r.sizes, r.indexes = r.sizes[:0], r.indexes[:0]
 	r.parameters, r.limit, r.random, r.minSize = parameters, limit, random, 0
 	clear(r.buckets[:])
 	if r.hasWatchedKeys {
@@ -221,47 +252,26 @@ func (r *rounder) selectSurvivors(firstIndex int, sizes []float32, buffer *[bloc
 	return buffer[:count]
 }
 
-// startOutput makes output a table without entries, at the final threshold, which it returns.
-func (r *rounder) startOutput(output *table) (applied threshold) {
+// applyThreshold raises the threshold of output to the final one, which it returns.
+func (r *rounder) applyThreshold(output *table) (applied threshold) {
 	applied = threshold{r.minSize, r.minSize * r.meanPacketBytes}
-	output.resetTo(r.parameters)
 	output.threshold = output.threshold.raise(applied)
 	return applied
 }
 
-// setSurvivor sets the entry of output at index to entry, scaled if size is below applied. That is unpredictable, so it has no branch.
-func setSurvivor(output *table, index int, entry *summary.Entry, keyThreshold threshold, size float32, applied threshold) {
-	mask := -uint64(convertToBit(float64(size) < applied.packets))
-	selectIfRounded := func(value float64) float64 { return math.Float64frombits(math.Float64bits(value) & mask) }
-	weight, scaled := selectLarger(selectIfRounded(applied.packets/float64(size)), 1), &output.entries[index]
-	scaled.Key, scaled.Packets, scaled.Bytes = entry.Key, scaleSurvivor(entry.Packets, weight), scaleSurvivor(entry.Bytes, weight)
-	output.keyThresholds[index] = keyThreshold.raise(threshold{selectIfRounded(applied.packets), selectIfRounded(applied.bytes)})
-}
-
-// sortOutput sorts the entries of output by key, and returns it.
-func (r *rounder) sortOutput(output *table) *table {
-	entries := output.entries
-	sortedCount := 1
-	for sortedCount < len(entries) && computeMaskIfAtMost(entries[sortedCount-1].Key, entries[sortedCount].Key) != 0 {
-		sortedCount++
+// scaleSurvivors scales each entry of output from first on whose size is below applied. That is unpredictable, so it has no branch.
+func scaleSurvivors(output *table, first int, sizes []float32, applied threshold) {
+	if applied.packets == 0 {
+		return
 	}
-	if sortedCount >= len(entries) {
-		return output
+	entries, keyThresholds := output.entries[first:][:len(sizes)], output.keyThresholds[first:][:len(sizes)]
+	for i, size := range sizes {
+		mask := -uint64(convertToBit(float64(size) < applied.packets))
+		selectIfRounded := func(value float64) float64 { return math.Float64frombits(math.Float64bits(value) & mask) }
+		weight, entry := selectLarger(selectIfRounded(applied.packets/float64(size)), 1), &entries[i]
+		entry.Packets, entry.Bytes = scaleSurvivor(entry.Packets, weight), scaleSurvivor(entry.Bytes, weight)
+		keyThresholds[i] = keyThresholds[i].raise(threshold{selectIfRounded(applied.packets), selectIfRounded(applied.bytes)})
 	}
-	r.keys = slices.Grow(r.keys[:0], len(entries))[:len(entries)]
-	for i := range entries {
-		r.keys[i] = summary.IndexedKey{Value: entries[i].Key.Value, Group: entries[i].Key.Group, Index: uint32(i)}
-	}
-	r.sorter.Sort(r.keys)
-	sorted := &r.spare
-	sorted.entries, sorted.keyThresholds = sorted.entries[:0], sorted.keyThresholds[:0]
-	sorted.extendEntries(len(entries))
-	for i, key := range r.keys {
-		sorted.entries[i], sorted.keyThresholds[i] = entries[key.Index], output.keyThresholds[key.Index]
-	}
-	output.entries, sorted.entries = sorted.entries, output.entries
-	output.keyThresholds, sorted.keyThresholds = sorted.keyThresholds, output.keyThresholds
-	return output
 }
 
 // raiseThreshold sets minSize from the entryCount sizes so far. It depends on them alone, and on no random number, so it adds no bias.
@@ -289,14 +299,18 @@ func (r *rounder) chooseThreshold(entryCount int, sizeScale float64) (threshold 
 	return threshold
 }
 
-func (r *rounder) trimCandidates() {
-	count := 0
-	for i := range r.candidates {
-		c := &r.candidates[i]
-		r.candidates[count] = *c
-		count += convertToBit(r.survives(int(c.index), c.size))
+// trimOutput removes the entries of roundItems that fail r.minSize.
+func (r *rounder) trimOutput(output *table) {
+	if r.minSize == 0 {
+		return
 	}
-	r.candidates = r.candidates[:count]
+	count := 0
+	for i, size := range r.sizes {
+		index := r.indexes[i]
+		output.entries[count], output.keyThresholds[count], r.sizes[count], r.indexes[count] = output.entries[i], output.keyThresholds[i], size, index
+		count += convertToBit(r.survives(int(index), size))
+	}
+	output.entries, output.keyThresholds, r.sizes, r.indexes = output.entries[:count], output.keyThresholds[:count], r.sizes[:count], r.indexes[:count]
 }
 
 // scaleSurvivor keeps an estimate and its variance unbiased after it survived with the probability 1/weight.
