@@ -8,11 +8,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// The entries that have a level below sharedLevelCount and a size code of at most sharedSizeBits share their Counts.
-const (
-	sharedLevelCount = 32
-	sharedSizeBits   = 4
-)
+// A table shares one Counts for every entriesPerSharedCounts entries, and at least minSharedCount.
+const entriesPerSharedCounts, minSharedCount = 16, 8
 
 // decoder holds the buffers and the position of one pass over a table.
 type decoder struct {
@@ -26,13 +23,25 @@ type decoder struct {
 	hasPrefixValues bool
 	model
 	counts []Counts
-	// sharedIndexes has 1 + an index of counts for each level and size code that has occurred, and
-	// sharedWidths the width of that level's size code.
-	sharedIndexes [sharedLevelCount << sharedSizeBits]uint32
-	sharedWidths  [sharedLevelCount]uint8
-	// Only validation uses estimates, which is valid below describedCount.
-	estimates      [sharedLevelCount]levelEstimate
-	describedCount uint64
+	// From firstShared on, counts has those of the sharedCount lowest pairs of a level and a code, by their rank.
+	firstShared, sharedCount uint32
+	layout                   *layout
+	layouts                  layoutCache
+	// unshared has the other entries of the current block, by their index in counts modulo blockLength.
+	unshared [blockLength]sizeField
+	// spareCounts is the memory of counts during validation.
+	spareCounts [blockLength]Counts
+}
+
+// sizeField locates the size field of one entry of a block. It is one word, so storing it for every entry is cheap.
+type sizeField uint64
+
+func newSizeField(index int, offset, width uint) sizeField {
+	return sizeField(offset<<16 | width<<8 | uint(index))
+}
+
+func (f sizeField) split() (index, offset, width uint) {
+	return uint(f % blockLength), uint(f >> 16), uint(f >> 8 % 64)
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
@@ -63,18 +72,18 @@ func (t *Table) checkStream(d *decoder, areValid bool) error {
 func (d *decoder) reset(t *Table, stream []byte, counts []Counts) {
 	paddedLength := len(stream) + len(window{})
 	d.stream = append(slices.Grow(d.stream[:0], paddedLength), stream...)[:paddedLength]
-	d.offset, d.next, d.describedCount = 0, traffic.Key{}, 0
+	d.offset, d.next = 0, traffic.Key{}
 	clear(d.groupGaps[:])
-	clear(d.sharedIndexes[:])
-	clear(d.sharedWidths[:])
 	d.limit = t.getKeyLimit()
 	d.hasPrefixValues = t.hasPrefixValues()
 	d.model = t.newModel()
-	d.counts = counts
+	d.layout = d.layouts.loadLayout(&d.model, t.EntryCount)
+	d.counts, d.sharedCount = counts, 0
 }
 
 // decodeEntries sets keys from the stream, and reports whether they are valid.
 func (d *decoder) decodeEntries(keys []IndexedKey) bool {
+	d.appendSharedCounts(min(max(len(keys)/entriesPerSharedCounts, minSharedCount), len(keys), maxSharedCount))
 	for len(keys) > 0 {
 		block := keys[:min(len(keys), blockLength)]
 		keys = keys[len(block):]
@@ -136,39 +145,55 @@ func (d *decoder) decodeKeys(block []IndexedKey) bool {
 	return group <= uint64(d.limit.Group)
 }
 
+// appendSharedCounts computes the counts of the count lowest pairs of a level and a code, which most entries have.
+func (d *decoder) appendSharedCounts(count int) {
+	d.firstShared, d.sharedCount = uint32(len(d.counts)), 0
+	for level := uint64(0); level < d.layout.levelCount && int(d.layout.fields[level].firstRank) < count; level++ {
+		width := uint(d.layout.fields[level].width)
+		for code := uint64(0); code < 1<<width && int(d.sharedCount) < count; code++ {
+			d.counts = append(d.counts, d.computeCounts(level, code, width))
+			d.sharedCount++
+		}
+	}
+}
+
 // decodeCounts sets the indexes of block, and returns the offset after its size fields.
 func (d *decoder) decodeCounts(w *window, offset uint, block []IndexedKey) uint {
+	start := uint(len(d.counts))
+	end := start
 	for i := 0; i < len(block); i++ {
-		// This loop has no call, so its variables stay in registers.
-		for ; i < len(block); i++ {
-			level := d.levels[uint(i)%blockLength]
-			if level >= sharedLevelCount {
-				break
-			}
-			width := uint(d.sharedWidths[level])
-			index := d.sharedIndexes[(level<<sharedSizeBits|w.load(offset)&lowMasks[width%64])%uint64(len(d.sharedIndexes))]
-			if index == 0 {
-				break
-			}
-			block[i].Index = index - 1
-			offset += width
+		if i, end, offset = d.rankEntries(w, offset, block, i, end); i < len(block) {
+			width := d.countSizeFieldBits(d.levels[i])
+			d.unshared[end%blockLength], block[i].Index = newSizeField(i, offset, width), uint32(end)
+			end, offset = end+1, offset+width
 		}
-		if i < len(block) {
-			block[i].Index = uint32(len(d.counts))
-			offset += d.appendCounts(d.levels[i], w.load(offset))
-		}
+	}
+	d.counts = slices.Grow(d.counts, int(end-start))[:end]
+	for next := start; next < end; next++ {
+		i, offset, width := d.unshared[next%blockLength].split()
+		d.counts[next] = d.computeCounts(d.levels[i], w.load(offset)&lowMasks[width], width)
 	}
 	return offset
 }
 
-// appendCounts decodes level and the size field at the start of word, and returns the width of that field.
-func (d *decoder) appendCounts(level, word uint64) uint {
-	width := d.countSizeFieldBits(level)
-	code := word & lowMasks[width%64]
-	d.counts = append(d.counts, d.computeCounts(level, code, width))
-	if level < sharedLevelCount && width <= sharedSizeBits {
-		d.sharedWidths[level] = uint8(width)
-		d.sharedIndexes[level<<sharedSizeBits|code] = uint32(len(d.counts))
+// rankEntries sets the indexes of block from i up to the first level that the layout lacks, without an unpredictable
+// branch. The entries that share no Counts get the indexes from end on. It returns the next i, end and offset.
+//
+//go:noinline
+func (d *decoder) rankEntries(w *window, offset uint, block []IndexedKey, i int, end uint) (int, uint, uint) {
+	l := d.layout
+	for ; uint(i) < uint(len(block)); i++ {
+		level := d.levels[uint(i)%blockLength]
+		if level >= l.levelCount {
+			break
+		}
+		field := &l.fields[level%layoutLevelCount]
+		rank := uint32(field.firstRank) + uint32(uint8(w.load(offset))&field.rankMask)
+		d.unshared[end%blockLength] = newSizeField(i, offset, uint(field.width))
+		offset += uint(field.width)
+		sharedMask := uint32(int32(rank-d.sharedCount) >> 31)
+		block[i].Index = uint32(end) ^ (uint32(end)^(d.firstShared+rank))&sharedMask
+		end += uint(1 + sharedMask)
 	}
-	return width
+	return i, end, offset
 }

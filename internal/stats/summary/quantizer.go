@@ -83,7 +83,7 @@ func (q *quantizer) countSizeBits(level uint64, isFine bool) uint {
 
 // sizeSpacings has 1/L^2 for each width, where the size codes j = 0..L of that width stand
 // for the fractions (j/L)^2 of the range of packet lengths.
-var sizeSpacings = func() (spacings [maxSizeBits + 1]float64) {
+var sizeSpacings = func() (spacings [32]float64) {
 	for width := 1; width <= maxSizeBits; width++ {
 		lastCode := float64(lowMasks[width])
 		spacings[width] = 1 / (lastCode * lastCode)

@@ -28,11 +28,11 @@ func (t *Table) sumEstimates() (sum Counts, err error) {
 	}
 	defer decoderPool.Put(d)
 	var keys [blockLength]IndexedKey
-	unrounded := t.unrounded
+	unrounded, lines := t.unrounded, d.listCountLines()
 	for remainingCount := t.EntryCount; remainingCount > 0; remainingCount -= blockLength {
 		block := keys[:min(remainingCount, blockLength)]
 		w, offset, isValid := d.readKeys(block)
-		if !isValid || !d.finishBlock(d.addEstimates(&sum, w, offset, block)) {
+		if !isValid || !d.finishBlock(d.addEstimates(&sum, w, offset, block, &lines)) {
 			return sum, t.checkStream(d, false)
 		}
 		if err := t.validateTuples(block); err != nil {
@@ -64,67 +64,48 @@ func (t *Table) newRepeatedKeyError(key traffic.Key) error {
 	return fmt.Errorf("%w: key %d of %s has two entries", ErrInvalid, key.Value, t.Dimension)
 }
 
-// levelEstimate gives the estimates of the entries of one level. An entry whose size field has the
-// code c within codeMask has packets*minSize + excessBytes*c*c bytes, or excessBytes*c in an exact table.
-type levelEstimate struct {
-	packets, excessBytes float64
-	codeMask             uint64
-	width                uint
-}
+// countLine gives the count of each level of one levelField.segment.
+type countLine struct{ intercept, slope float64 }
 
-// describeLevel agrees with computeCounts.
-func (m *model) describeLevel(level uint64) levelEstimate {
-	width := m.countSizeFieldBits(level)
-	q, level := m.splitLevel(level)
-	count, _ := q.decodeLevel(level)
-	if m.hasExactBytes {
-		return levelEstimate{count * m.weight, m.weight, lowMasks[width%64], width}
+// listCountLines agrees with decodeLevel.
+func (m *model) listCountLines() [4]countLine {
+	unlistedCount, step := float64(m.unlisted.promotedLevelCount), float64(m.step)
+	return [4]countLine{
+		{m.unlisted.quantum, -float64(m.unlisted.step)},
+		{m.quantum + unlistedCount*step, -step},
+		{float64(m.base) - (unlistedCount+float64(m.promotedLevelCount))*step, step},
 	}
-	sizeWidth := width
-	if m.hasSlopeCodes && q.needsSlopeCode(level) {
-		sizeWidth -= slopeBits
-	}
-	return levelEstimate{count * m.weight, count * m.weight * (m.maxSize - m.minSize) * sizeSpacings[sizeWidth], lowMasks[sizeWidth], width}
 }
 
 // addEstimates adds the entries of block to sum, and returns the offset after their size fields.
-func (d *decoder) addEstimates(sum *Counts, w *window, offset uint, block []IndexedKey) uint {
-	if d.shortFactor > 0 { // The packets then depend on the size code, which a levelEstimate cannot express.
+func (d *decoder) addEstimates(sum *Counts, w *window, offset uint, block []IndexedKey, lines *[4]countLine) uint {
+	if d.shortFactor > 0 || d.hasExactBytes { // Their estimates have other formulas.
+		d.counts = d.spareCounts[:0]
 		offset = d.decodeCounts(w, offset, block)
-		for _, key := range block {
-			sum.Packets.Value += d.counts[key.Index].Packets.Value
-			sum.Bytes.Value += d.counts[key.Index].Bytes.Value
+		for i := range d.counts {
+			sum.Packets.Value += d.counts[i].Packets.Value
+			sum.Bytes.Value += d.counts[i].Bytes.Value
 		}
 		return offset
 	}
-	levels := d.levels[:len(block)]
-	// The factor of a code is the code itself, or 1 in an exact table.
-	factorMask, factorBit := ^uint64(0), uint64(0)
-	if d.hasExactBytes {
-		factorMask, factorBit = 0, 1
+	levels, l := d.levels[:len(block)], d.layout
+	var countSum, excessSum float64
+	addEntry := func(level uint64, field levelField) {
+		line, code := &lines[field.segment%4], w.load(offset)&lowMasks[field.sizeWidth%64]
+		count := line.intercept + line.slope*float64(int64(level))
+		countSum, excessSum = countSum+count, excessSum+count*sizeSpacings[field.sizeWidth%32]*float64(int64(code*code))
+		offset += uint(field.width)
 	}
-	var packets, excessBytes float64
 	for i := 0; i < len(levels); i++ {
 		// This loop has no call, so its variables stay in registers.
-		for describedCount := d.describedCount; i < len(levels) && levels[i] < describedCount; i++ {
-			e := &d.estimates[levels[i]%sharedLevelCount]
-			code := w.load(offset) & e.codeMask
-			packets, excessBytes = packets+e.packets, excessBytes+e.excessBytes*float64(int64(code*(code&factorMask|factorBit)))
-			offset += e.width
+		for ; i < len(levels) && levels[i] < l.levelCount; i++ {
+			addEntry(levels[i], l.fields[levels[i]%layoutLevelCount])
 		}
-		if i == len(levels) {
-			break
+		if i < len(levels) {
+			addEntry(levels[i], d.describeField(levels[i]))
 		}
-		// Levels are described in order, so the loop above needs only one comparison.
-		for ; levels[i] < sharedLevelCount && d.describedCount <= levels[i]; d.describedCount++ {
-			d.estimates[d.describedCount] = d.describeLevel(d.describedCount)
-		}
-		e := d.describeLevel(levels[i])
-		code := w.load(offset) & e.codeMask
-		packets, excessBytes = packets+e.packets, excessBytes+e.excessBytes*float64(int64(code*(code&factorMask|factorBit)))
-		offset += e.width
 	}
-	sum.Packets.Value += packets
-	sum.Bytes.Value += packets*d.minSize + excessBytes
+	sum.Packets.Value += countSum * d.weight
+	sum.Bytes.Value += (countSum*d.minSize + excessSum*(d.maxSize-d.minSize)) * d.weight
 	return offset
 }
