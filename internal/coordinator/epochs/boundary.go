@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -19,8 +20,10 @@ const (
 	checkpointDuration = 300 * time.Millisecond
 	// minHeadroomBytes lets a follower run for two epochs between collections, each of which scans every connection's stack.
 	minHeadroomBytes = 96 << 20
-	// maxGCPercent bounds the heap of a small process whose edges all connect before the next adjustment.
-	maxGCPercent = 200
+	// The percentage's limits bound the collections of a heap that grows, and the heap of a small process whose edges all connect at once.
+	minGCPercent, maxGCPercent = 20, 200
+	// usualEpochCount is the number of epochs whose least allocation sets the headroom, which a start or an election thus does not raise.
+	usualEpochCount = 3
 )
 
 // PrepareBoundaries does, late in each epoch, the work that the summaries of the next boundary
@@ -28,7 +31,7 @@ const (
 func PrepareBoundaries(ctx context.Context, tasks Tasks, clock Clock, replica Replica) {
 	var preparedEpoch traffic.Epoch
 	wasLeader := false
-	previousBytes := readHeap().allocatedBytes
+	collector := gcController{previousBytes: readHeap().allocatedBytes}
 	tasks.RepeatOnChange(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(ctx context.Context) error {
 		if epoch := traffic.EpochAt(clock.ReadClock().Add(preparationLeadTime)); epoch != preparedEpoch {
 			preparedEpoch = epoch
@@ -41,22 +44,36 @@ func PrepareBoundaries(ctx context.Context, tasks Tasks, clock Clock, replica Re
 				debug.FreeOSMemory()
 			}
 			wasLeader = isLeader
-			allocatedBytes := readHeap().allocatedBytes
-			prepareHeap(allocatedBytes - previousBytes)
-			previousBytes = allocatedBytes
+			collector.prepareHeap()
 		}
+		collector.adjustPercent()
 		return nil
 	}, -preparationLeadTime)
 }
 
-// prepareHeap keeps the collector out of the next epoch, if that allocates about epochBytes.
-func prepareHeap(epochBytes uint64) {
-	// Most of the heap is long-lived, so the default of 100% would nearly double the process for nothing.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(readHeap().computeGCPercent(epochBytes))
-	}
-	if readHeap().wouldCollectWithin(epochBytes) {
+// gcController keeps the collector's headroom at a number of bytes, which the runtime takes only as a percentage of the live heap.
+type gcController struct {
+	// previousBytes is heapState.allocatedBytes at the last call of prepareHeap. epochBytes has the allocations between the last calls, newest first.
+	previousBytes uint64
+	epochBytes    [usualEpochCount]uint64
+	percent       int
+}
+
+// prepareHeap keeps the collector out of the next epoch, if that allocates as much as the last one.
+func (c *gcController) prepareHeap() {
+	allocatedBytes := readHeap().allocatedBytes
+	copy(c.epochBytes[1:], c.epochBytes[:])
+	c.epochBytes[0], c.previousBytes = allocatedBytes-c.previousBytes, allocatedBytes
+	if c.adjustPercent(); readHeap().wouldCollectWithin(c.epochBytes[0]) {
 		runtime.GC()
+	}
+}
+
+// adjustPercent follows the live heap, which a leader's first epoch triples. See journal/leader-memory.md.
+func (c *gcController) adjustPercent() {
+	if percent := readHeap().computeGCPercent(slices.Min(c.epochBytes[:])); percent != c.percent && os.Getenv("GOGC") == "" {
+		c.percent = percent
+		debug.SetGCPercent(percent)
 	}
 }
 
@@ -75,7 +92,7 @@ func readHeap() heapState {
 // collections, with a margin. The headroom exceeds the live heap only to reach minHeadroomBytes.
 func (h heapState) computeGCPercent(epochBytes uint64) int {
 	headroomBytes := max(min(epochBytes*7/4, h.liveBytes), minHeadroomBytes)
-	return int(min(100*headroomBytes/max(h.liveBytes, 1), maxGCPercent))
+	return int(min(max(100*headroomBytes/max(h.liveBytes, 1), minGCPercent), maxGCPercent))
 }
 
 // wouldCollectWithin reports whether allocating byteCount can start a collection. The runtime

@@ -7,7 +7,7 @@ func TestCollectionsFollowAnEpochsAllocation(t *testing.T) {
 	for _, test := range []struct {
 		epochBytes                          uint64
 		expectedPercent, expectedEpochCount int
-	}{{30 << 20, 12, 2}, {200 << 20, 43, 1}, {500 << 20, 100, 1}} {
+	}{{30 << 20, 20, 3}, {200 << 20, 43, 1}, {500 << 20, 100, 1}} {
 		heap := heapState{usedBytes: liveBytes, liveBytes: liveBytes}
 		percent := heap.computeGCPercent(test.epochBytes)
 		heap.goalBytes = liveBytes * uint64(100+percent) / 100
