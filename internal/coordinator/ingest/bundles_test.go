@@ -45,7 +45,7 @@ func TestBundleIsRefusedBeforeTheLogOrSharesAnEntry(t *testing.T) {
 	var summaryOutcome ingestpb.Acknowledgement_Outcome
 	submit(sealIdleBundle(t, 1))
 	queue.submit(store.Summary{}, func(outcome ingestpb.Acknowledgement_Outcome, _ string) { summaryOutcome = outcome })
-	acknowledgeBatch([]queuedSummary{<-queue.waiting, <-queue.waiting}, store.Result{Outcomes: []store.Outcome{store.Accepted, store.Duplicate}})
+	acknowledgeBatch([]queuedSummary{*<-queue.waiting, *<-queue.waiting}, store.Result{Outcomes: []store.Outcome{store.Accepted, store.Duplicate}})
 	if !slices.Equal(actual, []bundle.Outcome{bundle.Accepted}) || summaryOutcome != ingestpb.Acknowledgement_OUTCOME_DUPLICATE {
 		t.Errorf("the bundle has the outcomes %v, and the summary after it %v", actual, summaryOutcome)
 	}

@@ -84,7 +84,8 @@ type commitQueue struct {
 	limits  queueLimits
 	log     Log
 	metrics queueMetrics
-	waiting chan queuedSummary
+	// waiting holds pointers, because the collector scans its whole buffer.
+	waiting chan *queuedSummary
 	// countAwaited, if not nil, returns how many more summaries of an epoch are worth waiting for.
 	countAwaited func(traffic.Epoch) int
 	// proposedCount is the summaries in unfinished proposals.
@@ -94,7 +95,7 @@ type commitQueue struct {
 }
 
 func newCommitQueue(limits queueLimits, log Log, metrics queueMetrics) *commitQueue {
-	return &commitQueue{limits: limits, log: log, metrics: metrics, waiting: make(chan queuedSummary, limits.summaryCount)}
+	return &commitQueue{limits: limits, log: log, metrics: metrics, waiting: make(chan *queuedSummary, limits.summaryCount)}
 }
 
 // submit never blocks. acknowledge is called once, unless the queue stops first.
@@ -107,7 +108,7 @@ var errQueueFull = errors.New("the commit queue is full")
 func (q *commitQueue) enqueue(queued queuedSummary) {
 	if q.addQueuedBytes(queued.countBytes()) <= q.limits.totalBytes {
 		select {
-		case q.waiting <- queued:
+		case q.waiting <- &queued:
 			return
 		default:
 		}
@@ -134,7 +135,7 @@ func (q *commitQueue) run(ctx context.Context) {
 			return
 		case first := <-q.waiting:
 			slots <- struct{}{} // every proposal ends with ctx
-			batch, summaryCount, size := q.fillBatch(first, proposalTime.Add(entryInterval))
+			batch, summaryCount, size := q.fillBatch(*first, proposalTime.Add(entryInterval))
 			proposalTime = time.Now()
 			q.proposedCount.Add(int64(summaryCount))
 			proposals.Go(func() {
@@ -162,7 +163,7 @@ func (q *commitQueue) fillBatch(first queuedSummary, deadline time.Time) (batch 
 	for size < q.limits.entryBytes && (len(q.waiting) > 0 || summaryCount < awaitedCount) {
 		select {
 		case next := <-q.waiting:
-			batch = append(batch, next)
+			batch = append(batch, *next)
 			summaryCount, size = summaryCount+next.countSummaries(), size+next.countBytes()
 		case <-timer.C:
 			awaitedCount = 0

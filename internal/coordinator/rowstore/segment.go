@@ -49,6 +49,9 @@ func NewBuilder(minute traffic.Epoch, direction traffic.Direction, rowCount int)
 func (b *Builder) AddBlock(edge traffic.EdgeID, block *samplerow.Block, isAdmitted func(*samplerow.Section) bool) {
 	var isAdded [samplerow.MinuteEpochCount]bool
 	addedCount := 0
+	if len(b.sections)+len(block.Sections) > cap(b.sections) {
+		b.sections = slices.Grow(b.sections, len(b.sections)+len(block.Sections)) // append would allocate five times the final size.
+	}
 	for _, section := range block.Sections {
 		if isAdded[section.EpochOffset] = isAdmitted(&section); isAdded[section.EpochOffset] {
 			section.Edge, section.Checksum = edge, 0
