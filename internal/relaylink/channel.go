@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 
@@ -63,32 +64,41 @@ func NewChannel(own Side, edge traffic.EdgeID, tokenHash, edgeNonce, coordinator
 	return channel
 }
 
-func (c *Channel) computeTag(purpose byte, sequenceNumber uint64, data []byte) []byte {
-	buffer := append(make([]byte, 0, sha256.Size), purpose)
-	mac := hmac.New(sha256.New, c.key[:])
-	mac.Write(binary.BigEndian.AppendUint64(buffer, sequenceNumber))
-	mac.Write(data)
-	return mac.Sum(buffer[:0])[:TagBytes]
+// computeTag is HMAC (RFC 2104) in the stack's memory. hmac.New allocates six times, and a retained state would take 1 kB a channel.
+func (c *Channel) computeTag(purpose byte, sequenceNumber uint64, data []byte) [TagBytes]byte {
+	var buffer [sha256.BlockSize + sha256.Size]byte
+	padKey := func(pad byte) []byte {
+		for i := range sha256.BlockSize {
+			buffer[i] = pad
+		}
+		subtle.XORBytes(buffer[:], buffer[:], c.key[:])
+		return buffer[:sha256.BlockSize]
+	}
+	inner := sha256.New()
+	inner.Write(binary.BigEndian.AppendUint64(append(padKey(0x36), purpose), sequenceNumber))
+	inner.Write(data)
+	tag := sha256.Sum256(inner.Sum(padKey(0x5c)))
+	return [TagBytes]byte(tag[:])
 }
 
 // Seal appends the tag of the next message to message. Messages must be sent in the order of their Seal.
 func (c *Channel) Seal(message []byte) []byte {
 	c.sentCount++
-	return append(message, c.computeTag(byte(c.own), c.sentCount, message)...)
+	return append(message, new(c.computeTag(byte(c.own), c.sentCount, message))[:]...)
 }
 
 // Open returns sealed without its tag, or ErrForged. After an error the channel must end.
 func (c *Channel) Open(sealed []byte) ([]byte, error) {
 	c.receivedCount++
 	length := len(sealed) - TagBytes
-	if length < 0 || !hmac.Equal(sealed[length:], c.computeTag(byte(c.peer), c.receivedCount, sealed[:length])) {
+	if length < 0 || !hmac.Equal(sealed[length:], new(c.computeTag(byte(c.peer), c.receivedCount, sealed[:length]))[:]) {
 		return nil, ErrForged
 	}
 	return sealed[:length], nil
 }
 
 // TagFeed returns the tag of a feed's record. It is safe for concurrent use. A record names its epoch, and so needs no sequence number.
-func (c *Channel) TagFeed(record []byte) []byte { return c.computeTag(feedPurpose, 0, record) }
+func (c *Channel) TagFeed(record []byte) []byte { return new(c.computeTag(feedPurpose, 0, record))[:] }
 
 // VerifyFeed reports whether tag is the edge's TagFeed of record.
 func (c *Channel) VerifyFeed(record, tag []byte) bool { return hmac.Equal(tag, c.TagFeed(record)) }
