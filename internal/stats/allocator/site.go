@@ -130,7 +130,12 @@ func (s *solution) narrowSiteQuanta(sites []site) {
 	if !target.isSet() {
 		return
 	}
-	var direct, strata, bundles []stratum
+	stratumCount := 0
+	for i := range sites {
+		stratumCount += len(sites[i].region.strata)
+	}
+	direct, strata := make([]stratum, 0, stratumCount), make([]stratum, 0, stratumCount+len(sites))
+	var bundles []stratum
 	for i := range sites {
 		direct, strata = sites[i].appendEdges(direct, 1), sites[i].appendEdges(strata, sites[i].directShare)
 		if sites[i].edgeCount > 0 {

@@ -202,7 +202,7 @@ func (s *solution) buildStrata() {
 		r.strata = make([]stratum, len(r.Groups))
 		for i, group := range r.Groups {
 			r.strata[i] = s.newStratum(group, r)
-			s.findMaxWeights(&r.strata[i], r.scope.MaxWeights.limit(s.limits.Scope.MaxWeights))
+			s.findMaxWeights(&r.strata[i], r.scope.MaxWeights.limit(s.limits.Scope.MaxWeights), true)
 		}
 	})
 }
@@ -312,7 +312,7 @@ func (s *solution) planStratum(group edgeGroup, r *region) stratum {
 	planned.narrow(s.limits.Scope.Preferred.computeRates(&planned), ConstraintFleetTarget)
 	planned.preferredWeight = planned.weight
 	if s.limits.Relaxation != noRelaxation {
-		s.findMaxWeights(&planned, r.scope.MaxWeights.limit(s.limits.Scope.MaxWeights))
+		s.findMaxWeights(&planned, r.scope.MaxWeights.limit(s.limits.Scope.MaxWeights), s.limits.Relaxation.RecoveredShare != 0)
 	}
 	planned.weight = s.limits.chooseWeight(&planned, r)
 	s.fixWeight(&planned)

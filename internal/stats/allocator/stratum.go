@@ -38,6 +38,8 @@ type stratum struct {
 	forcedWeight float64
 	// ownMinWeight is minWeight without the fleet budget: that of the edge budget and the exporter.
 	ownMinWeight float64
+	// edgeWeight is the largest that meets the edge's own target at Load.Lowest.
+	edgeWeight float64
 	// preferredWeight is the weight if the fleet budget does not bind. It is at most maxWeights.Low.
 	preferredWeight float64
 	// maxWeights covers the targets of the edge, its region and the fleet. Each is at least ownMinWeight.
@@ -65,7 +67,11 @@ func (w targetWeights) limit(other targetWeights) targetWeights {
 // findTargetWeights applies findWeight to the four loads. medianScale is envelope.MedianScale.
 func findTargetWeights(load forecast.Range, medianScale float64, findWeight func(load float64) float64) targetWeights {
 	median := load.Usual * medianScale
-	return targetWeights{findWeight(load.Lowest), findWeight(load.Low), findWeight(median), findWeight(max(median, load.Expected))}
+	weights := targetWeights{Lowest: findWeight(load.Lowest), Low: findWeight(load.Low), Median: findWeight(median)}
+	if weights.Recovered = weights.Median; load.Expected > median {
+		weights.Recovered = findWeight(load.Expected)
+	}
+	return weights
 }
 
 // computeMinEdgeWeight returns the least weight that keeps packetRate within an edge budget of sampleRate.
@@ -83,16 +89,21 @@ func (g *edgeGroup) ComputeMinWeight(sampleRate float64) float64 {
 
 // computeMaxEdgeQuantum returns the largest quantum that an edge's own target allows at load.
 func (m model) computeMaxEdgeQuantum(target scopeGoal, load float64) float64 {
+	return m.limitEdgeQuantum(new(m.newScopeTarget(target, load)), load)
+}
+
+// limitEdgeQuantum is computeMaxEdgeQuantum for the target at load.
+func (m model) limitEdgeQuantum(target *scopeTarget, load float64) float64 {
 	if m.isCountSketch {
 		return 0
 	}
-	return min(m.newScopeTarget(target, load).computeMaxQuantum(), load/minSampleCount)
+	return min(target.computeMaxQuantum(), load/minSampleCount)
 }
 
 // findMaxEdgeWeight returns the largest weight that an edge's own target allows at load.
 func (s *solution) findMaxEdgeWeight(planned *stratum, load float64) float64 {
-	target := planned.getGoal()
-	return s.model.findMaxWeight(s.model.newScopeTarget(target, load), s.model.computeMaxEdgeQuantum(target, load))
+	target := s.model.newScopeTarget(planned.getGoal(), load)
+	return s.model.findMaxWeight(target, s.model.limitEdgeQuantum(&target, load))
 }
 
 // newStratum returns the coarsest rates under the own target and budgets of edges in region r.
@@ -117,7 +128,8 @@ func (s *solution) newStratum(group edgeGroup, r *region) stratum {
 		planned.minQuantum = computeMinQuantum(group.Load.High, group.ByteScale, summary.EstimateUsableBytes(float64(budgets.SummaryBytes)/max(group.DirectionCount, 1)))
 	}
 	planned.rates = rates{maxWeight, s.model.computeMaxEdgeQuantum(planned.getGoal(), stableLoad)}
-	planned.narrow(rates{s.findMaxEdgeWeight(&planned, group.Load.Lowest), maxWeight}, ConstraintEdgeTarget)
+	planned.edgeWeight = s.findMaxEdgeWeight(&planned, group.Load.Lowest)
+	planned.narrow(rates{planned.edgeWeight, maxWeight}, ConstraintEdgeTarget)
 	savingLoad := stableLoad
 	if group.IsStarting {
 		savingLoad = assumedEdgeRate * epochSeconds // The edge is unlikely to stay quiet, so it gets the largest weight that the targets allow.
@@ -131,9 +143,14 @@ func (s *solution) newStratum(group edgeGroup, r *region) stratum {
 	return planned
 }
 
-// findMaxWeights sets planned.maxWeights, given those of its region and the fleet.
-func (s *solution) findMaxWeights(planned *stratum, scopeWeights targetWeights) {
-	findWeight := func(load float64) float64 { return s.findMaxEdgeWeight(planned, load) }
+// findMaxWeights sets planned.maxWeights, given those of its region and the fleet. Without needsMedian, only Lowest and Low are valid.
+func (s *solution) findMaxWeights(planned *stratum, scopeWeights targetWeights, needsMedian bool) {
+	findWeight := func(load float64) float64 {
+		if load == planned.Load.Lowest || !needsMedian && load != planned.Load.Low {
+			return planned.edgeWeight
+		}
+		return s.findMaxEdgeWeight(planned, load)
+	}
 	weights := findTargetWeights(planned.Load, s.limits.Envelope.MedianScale, findWeight).limit(scopeWeights)
 	planned.maxScopeWeights = scopeWeights
 	planned.maxWeights = targetWeights{

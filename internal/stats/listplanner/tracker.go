@@ -119,18 +119,17 @@ func (t *tracker) isLarge(s size) bool {
 // chooseList returns the list that follows previous. It returns previous unless an unlisted key joins that has had
 // minChangeSize. While isLimited, a key joins at once, also one that was large recently. No key of pinned leaves.
 func (t *tracker) chooseList(previous, pinned *keylist.List, minChangeSize float64, isLimited bool) *keylist.List {
+	if previous != nil && !t.hasJoiningKey(previous, minChangeSize, isLimited) {
+		return previous
+	}
 	var values keylist.Values
-	isChanged := previous == nil
 	for index, dimension := range keylist.Dimensions {
 		listed, sizes := previous.SelectValues(dimension), t.sizes[index]
 		// chosen has the priority of each key. With the key none, no list is empty.
 		chosen := map[uint64]float64{}
 		for value, s := range sizes {
-			isListed := keylist.ContainsValue(listed, value)
-			staysListed := isListed && (s.smoothed >= leaveShare*t.maxUnlistedSize || s.retainedCount > 0)
-			if t.isLarge(s) || staysListed || isLimited && (s.newest >= t.maxUnlistedSize || s.retainedCount > 0) {
+			if t.mayJoin(s, isLimited) || (s.smoothed >= leaveShare*t.maxUnlistedSize || s.retainedCount > 0) && keylist.ContainsValue(listed, value) {
 				chosen[value] = s.smoothed
-				isChanged = isChanged || !isListed && value != traffic.None && max(s.newest, s.smoothed) >= minChangeSize
 			}
 		}
 		for _, value := range append([]uint64{traffic.None}, pinned.SelectValues(dimension)...) {
@@ -143,10 +142,24 @@ func (t *tracker) chooseList(previous, pinned *keylist.List, minChangeSize float
 			slices.Sort(values[index])
 		}
 	}
-	if !isChanged {
-		return previous
-	}
 	return keylist.New(values)
+}
+
+func (t *tracker) mayJoin(s size, isLimited bool) bool {
+	return t.isLarge(s) || isLimited && (s.newest >= t.maxUnlistedSize || s.retainedCount > 0)
+}
+
+// hasJoiningKey reports whether list lacks a key that may join it, and has had minChangeSize.
+func (t *tracker) hasJoiningKey(list *keylist.List, minChangeSize float64, isLimited bool) bool {
+	for index, dimension := range keylist.Dimensions {
+		listed := list.SelectValues(dimension)
+		for value, s := range t.sizes[index] {
+			if value != traffic.None && max(s.newest, s.smoothed) >= minChangeSize && t.mayJoin(s, isLimited) && !keylist.ContainsValue(listed, value) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isPredicted reports whether lists, or the earlier epochs, foresaw nearly all keys at or above a floor in the newest epoch.
