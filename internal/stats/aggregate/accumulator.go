@@ -36,6 +36,8 @@ type accumulator struct {
 	maxima [][2]uint64
 	// expectedCount is the number of entries for which the first reserve makes room.
 	expectedCount int
+	// grownCount replaces it once entries is full.
+	grownCount int
 	// multiplier is random, because the senders of traffic choose the keys.
 	multiplier uint64
 }
@@ -43,7 +45,7 @@ type accumulator struct {
 // reset empties a, retains its memory, and prepares for about keyCount keys.
 func (a *accumulator) reset(keyCount int) {
 	a.dense, a.entries, a.maxima = a.dense[:0], a.entries[:0], a.maxima[:0]
-	a.multiplier, a.expectedCount = rand.Uint64()|1, keyCount
+	a.multiplier, a.expectedCount, a.grownCount = rand.Uint64()|1, keyCount, 0
 	a.rehash(0)
 }
 
@@ -75,6 +77,9 @@ func (a *accumulator) rehash(keyCount int) {
 // reserve makes room for addedCount further entries.
 func (a *accumulator) reserve(addedCount int) {
 	keyCount := max(len(a.entries)+addedCount, a.expectedCount)
+	if keyCount > cap(a.entries) {
+		keyCount = max(keyCount, a.grownCount)
+	}
 	if 2*keyCount > len(a.slots) {
 		a.rehash(keyCount)
 	}

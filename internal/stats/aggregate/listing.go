@@ -15,24 +15,31 @@ type listGroup struct {
 }
 
 // listWeights holds the weights of the covered edges by the digests of their key lists, which are 0 if they rounded all keys alike.
-type listWeights map[listDigests]listGroup
+type listWeights map[listDigests]*listGroup
 
 type listDigests = [keylist.ListCount]keylist.Digest
 
 func (w listWeights) addTable(table *summary.Table) {
-	unlisted := computeScopes(table, table.Weight())
-	listed := computeScopes(table, table.ListedWeight())
+	weight, listedWeight := table.Weight(), table.ListedWeight()
+	unlisted := computeScopes(table, weight)
+	listed := unlisted
+	if listedWeight != weight {
+		listed = computeScopes(table, listedWeight)
+	}
 	var digests listDigests
-	if table.Weight() > table.ListedWeight() {
+	if weight > listedWeight {
 		digests = table.Header.KeyList.Digests
 		unlisted.Packets.UnlistedWeight, unlisted.Bytes.UnlistedWeight = unlisted.Packets.Weight, unlisted.Bytes.Weight
 		// Such a table rounds every mean length, also that of a listed key whose packets are exact.
 		listed.Bytes.Weight = max(listed.Bytes.Weight, float64(table.Header.MaxSampledBytes-table.Header.MinSampledBytes))
 	}
 	group := w[digests]
+	if group == nil {
+		group = new(listGroup)
+		w[digests] = group
+	}
 	group.listed = group.listed.Add(listed)
 	group.unlisted = group.unlisted.Add(unlisted)
-	w[digests] = group
 }
 
 // listGroups returns weights with the values of their lists, or nil if no edge used a list.
@@ -40,7 +47,8 @@ func (a *Aggregate) listGroups(weights listWeights, dimension traffic.Dimension)
 	if _, hasPlainEdge := weights[listDigests{}]; hasPlainEdge && len(weights) == 1 {
 		return nil
 	}
-	for digests, group := range weights {
+	for digests, summed := range weights {
+		group := *summed
 		for index, digest := range digests {
 			if list, isIncluded := a.keyLists.Load(digest); isIncluded {
 				group.listedValues[index] = list.(*keylist.List).SelectValues(dimension)

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -69,16 +70,24 @@ func (a *Aggregate) updateCache(cache *viewCache, id viewID, revision uint64, ne
 	return err
 }
 
-// prepareGrowth makes running sums that a flood is about to fill grow once, to the size that the awaited
+// prepareGrowth makes running sums that are about to be full grow once, to the size that the awaited
 // edges will need too. summedCount tables are in the sums already. The caller holds c.mutex.
 func (c *viewCache) prepareGrowth(summedCount int) {
-	// Fewer tables say little about the others.
-	const minSharePercent = 5
-	tables, edgeCount := c.sources.tables, len(c.sources.tables)+len(c.sources.awaited)
+	const (
+		// Fewer tables say little about the others.
+		minSharePercent = 5
+		// Outside a flood, the distinct keys grow with at least about this power of the edges.
+		growthExponent = 0.7
+	)
+	tables, edgeCount, running := c.sources.tables, len(c.sources.tables)+len(c.sources.awaited), c.running
 	added := tables[summedCount:]
-	isFlood := slices.ContainsFunc(added, func(table *summary.Table) bool { return table.Header.Budget.IsFlood })
-	if isFlood && 100*len(tables) >= minSharePercent*edgeCount && len(c.running.entries)+countEntries(added) > cap(c.running.entries) {
-		c.running.expectedCount = max(c.running.expectedCount, guessKeyCount(tables)*edgeCount/len(tables))
+	if 100*len(tables) < minSharePercent*edgeCount || len(running.entries)+countEntries(added) <= cap(running.entries) {
+		return
+	}
+	if slices.ContainsFunc(added, func(table *summary.Table) bool { return table.Header.Budget.IsFlood }) {
+		running.expectedCount = max(running.expectedCount, guessKeyCount(tables)*edgeCount/len(tables))
+	} else if 100*summedCount >= minSharePercent*edgeCount && summedCount > 0 {
+		running.grownCount = int(float64(len(running.entries)) * math.Pow(float64(edgeCount)/float64(summedCount), growthExponent))
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// prefetchDistance is the number of reports that are read in the time of a cache miss.
+const prefetchDistance = 2
+
 // Content is one table of an epoch, whose entries are the sum of Sums and Tables. None of it may be modified.
 type Content struct {
 	Scopes Scopes
@@ -39,8 +42,10 @@ type scannedID struct {
 type scannedScope struct {
 	reports []edgeReport
 	// counted has the reports that are counted in each dimension for which they have a table, and coverage assumes that they do.
-	counted  []*edgeReport
-	coverage *coverage.Counted
+	counted []*edgeReport
+	// summaries has the direction's part of each of counted.
+	summaries []*summary.Summary
+	coverage  *coverage.Counted
 }
 
 // NewScanner returns a scanner of all directions.
@@ -76,8 +81,14 @@ func (s *Scanner) Scan(direction traffic.Direction, scope Scope, dimension traff
 	}
 	content := &s.content
 	*content = Content{Coverage: scanned.coverage, Tables: content.Tables[:0]}
-	for _, report := range scanned.counted {
-		table := a.findTable(&report.Report, dimension)
+	tableIndex := slices.Index(a.config.Schema.Dimensions, dimension)
+	for index, report := range scanned.counted {
+		// History reads one dimension of all regions at a time, so the summaries have left the cache.
+		if following := scanned.summaries[index:]; len(following) > 2*prefetchDistance {
+			following[2*prefetchDistance].Prefetch()
+			following[prefetchDistance].PrefetchTable(tableIndex)
+		}
+		table := a.findOwnTable(&report.Report, scanned.summaries[index], dimension)
 		if table == nil {
 			content.Coverage = nil
 			continue
@@ -101,7 +112,7 @@ func (a *Aggregate) classifyScope(scope Scope, reports []edgeReport, hasTable fu
 		status := coverage.Classify(report.edge, a.direction, source, source.IsUsable() && hasTable(report))
 		status.EstimateLoad(a.config.EstimateLoad, report.edge.ID, a.direction)
 		if tally.AddStatus(report.edge, status); status.IsCounted() {
-			scanned.counted = append(scanned.counted, report)
+			scanned.counted, scanned.summaries = append(scanned.counted, report), append(scanned.summaries, report.Summary.SelectDirection(a.direction))
 		}
 	}
 	// The tally states every edge, so no status is asked for.

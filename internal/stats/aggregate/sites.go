@@ -77,7 +77,11 @@ func (a *Aggregate) addCountedMembers(counted map[traffic.EdgeID]*summary.Summar
 
 // findTable returns the table that the usable report adds to a sum in dimension and the aggregate's direction, or nil.
 func (a *Aggregate) findTable(report *Report, dimension traffic.Dimension) *summary.Table {
-	own := report.Summary.SelectDirection(a.direction)
+	return a.findOwnTable(report, report.Summary.SelectDirection(a.direction), dimension)
+}
+
+// findOwnTable is findTable, given the aggregate's direction of the report's summary.
+func (a *Aggregate) findOwnTable(report *Report, own *summary.Summary, dimension traffic.Dimension) *summary.Table {
 	if report.isInWholeBundle {
 		return own.FindMemberTable(a.config.Schema, dimension)
 	}

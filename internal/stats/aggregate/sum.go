@@ -115,7 +115,12 @@ func (a *Aggregate) listParameters(sources []*summary.Table) []*Table {
 			source := sources[0]
 			run.Scopes = run.Scopes.Add(computeScopes(source, source.Weight()))
 			run.Candidates = append(run.Candidates, source.Candidates...)
-			maps.Copy(run.Dictionary, source.Dictionary)
+			if len(source.Dictionary) > 0 {
+				maps.Copy(run.Dictionary, source.Dictionary)
+			}
+			if len(keys) == 0 {
+				continue
+			}
 			unrounded = unrounded.Add(computeScopes(source, source.WatchedWeight()))
 			for _, entry := range source.UnroundedEntries() {
 				sampled[entry.Key] = sampled[entry.Key].Add(interval.Scope{Weight: source.WatchedWeight(), IsVarianceOverstated: source.IsVarianceOverstated()})

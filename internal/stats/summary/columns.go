@@ -54,6 +54,9 @@ func (t *Table) AppendEntries(entries []Entry) ([]Entry, error) {
 
 // UnroundedEntries returns the entries of the UnroundedKeys that were sampled, sorted.
 func (t *Table) UnroundedEntries() []Entry {
+	if len(t.unrounded) == 0 {
+		return nil
+	}
 	entries := make([]Entry, len(t.unrounded))
 	m := t.newModel()
 	for i, entry := range t.unrounded {
@@ -65,6 +68,10 @@ func (t *Table) UnroundedEntries() []Entry {
 // AppendColumns appends the table's entries, also the unrounded ones, sorted by key.
 // If it fails, what it appended is meaningless.
 func (t *Table) AppendColumns(columns *Columns) error {
+	// Most tables of a bundle's members are empty.
+	if t.EntryCount == 0 && len(t.stream) == 0 && len(t.unrounded) == 0 {
+		return nil
+	}
 	d, err := t.openDecoder(columns.Counts)
 	if err != nil {
 		return err

@@ -17,3 +17,13 @@ func PrefetchTables(following []*Table) {
 		prefetchBytes(unsafe.Pointer(unsafe.SliceData(next.stream)), uintptr(min(len(next.stream), maxPrefetchBytes)))
 	}
 }
+
+// Prefetch starts to load s, without its tables.
+func (s *Summary) Prefetch() { prefetchBytes(unsafe.Pointer(s), unsafe.Sizeof(*s)) }
+
+// PrefetchTable starts to load the table at index, if s has one.
+func (s *Summary) PrefetchTable(index int) {
+	if uint(index) < uint(len(s.Tables)) {
+		prefetchBytes(unsafe.Pointer(&s.Tables[index]), unsafe.Sizeof(Table{}))
+	}
+}

@@ -4,6 +4,7 @@ package summary
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
@@ -107,6 +108,14 @@ type Entry struct {
 func (s *Summary) FindTable(schema sketch.Schema, dimension traffic.Dimension) *Table {
 	if s.Member != nil || !s.matchesSchema(schema, dimension) {
 		return nil
+	}
+	return s.findTableBySchema(schema, dimension)
+}
+
+// findTableBySchema is findTable, but first tries the index that schema gives, since each table that it passes is a cache miss.
+func (s *Summary) findTableBySchema(schema sketch.Schema, dimension traffic.Dimension) *Table {
+	if index := slices.Index(schema.Dimensions, dimension); uint(index) < uint(len(s.Tables)) && s.Tables[index].Dimension == dimension {
+		return &s.Tables[index]
 	}
 	return s.findTable(dimension)
 }
