@@ -18,8 +18,8 @@ const (
 	preparationLeadTime = 3 * time.Second
 	// checkpointDuration lets the checkpoint release the log's entries before the collection.
 	checkpointDuration = 300 * time.Millisecond
-	// minHeadroomBytes lets a follower run for two epochs between collections, each of which scans every connection's stack.
-	minHeadroomBytes = 96 << 20
+	// minHeadroomBytes exceeds what a follower of 4,000 edges allocates in an epoch.
+	minHeadroomBytes = 64 << 20
 	// The percentage's limits bound the collections of a heap that grows, and the heap of a small process whose edges all connect at once.
 	minGCPercent, maxGCPercent = 20, 200
 	// usualEpochCount is the number of epochs whose least allocation sets the headroom, which a start or an election thus does not raise.

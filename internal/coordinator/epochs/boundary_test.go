@@ -1,6 +1,10 @@
 package epochs
 
-import "testing"
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
 
 func TestCollectionsFollowAnEpochsAllocation(t *testing.T) {
 	const liveBytes = 800 << 20
@@ -19,4 +23,23 @@ func TestCollectionsFollowAnEpochsAllocation(t *testing.T) {
 			t.Errorf("%+v: the percentage is %d, and a collection lasts for %d epochs", test, percent, epochCount)
 		}
 	}
+}
+
+func TestHeadroomDoesNotFollowAGrowingHeap(t *testing.T) {
+	const addedBytes = 512 << 20
+	t.Setenv("GOGC", "")
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	var collector gcController
+	runtime.GC()
+	collector.prepareHeap()
+	// Its pages are never touched.
+	added := make([]byte, addedBytes)
+	for _, adjust := range []func(){collector.adjustPercent, collector.prepareHeap} {
+		runtime.GC()
+		adjust()
+		if heap := readHeap(); heap.goalBytes-heap.liveBytes > addedBytes/4 {
+			t.Errorf("the headroom is %d bytes above %d live ones, expected at most %d", heap.goalBytes-heap.liveBytes, heap.liveBytes, addedBytes/4)
+		}
+	}
+	runtime.KeepAlive(added)
 }
