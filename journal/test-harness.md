@@ -85,7 +85,7 @@ Of the seeds 20001 to 21000 of `TestReadsMatchModel`, 13 failed on commit dd2db3
 | 20769 | A repeated enrollment was expected too early. | Model: the backup preceded the confirmation of an earlier recovery, whose blind span was thus open again. |
 | 20771 | A host that left lacked rows from before a move. | Product, though first excused in the model: see [the rows of a move](bugs/rows-of-a-move.md). |
 | 20285 | One edge-epoch of rows was named as missing, 25 s after the last fault. | Product: the same entry. |
-| 20957 | A host whose clock was an hour ahead was named as missing one epoch before its join. | Product. After an earlier recovery, a leader that had yet to copy the join reported it as lost. The needless repetition stated its age from the start of its epoch, which lowered the date. It needs a race of 100 ms, so one rerun passed. The edge now states the exact age, unless it has restarted since. |
+| 20957 | A host whose clock was an hour ahead was named as missing one epoch before its join. | Product. After an earlier recovery, a leader that had yet to copy the join reported it as lost. The needless repetition stated its age from the start of its epoch, which lowered the date. It needs a race of 100 ms, so one rerun passed. Seed 40094 repeated it. The edge now stores its start, and states the exact age. |
 
 My first guess for 20483 was that `Deliver` returned at a deferral without using its 5 s. That bug was real and is fixed, but the seed still failed.
 

@@ -45,8 +45,6 @@ type lifecycle struct {
 	readyTimer  *time.Timer
 	// firstStart is that of this process, or of the first of the failed starts that precede it.
 	firstStart join.Start
-	// joinStart points to firstStart if this process has made the first attempt to join, and is otherwise nil.
-	joinStart *join.Start
 	// isStartDeclared is set while no traffic has preceded this process.
 	isStartDeclared bool
 	// lastEpoch is set once the edge leaves: the epoch in which its host's traffic ended.
@@ -83,7 +81,7 @@ func (e *edge) joinCluster(ctx context.Context, background *sync.WaitGroup) erro
 		return err
 	}
 	if isFirstAttempt {
-		e.startEpoch, e.joinStart = firstEpoch, &e.firstStart
+		e.startEpoch = firstEpoch
 		e.isStartDeclared = e.Join.HasNoEarlierTraffic
 	}
 	if e.firstStart = client.FindFirstStart(e.startEpoch); client.HasFailedStart() {
@@ -151,7 +149,7 @@ func Announce(ctx context.Context, config Config) error {
 	config.recordFailedEpochs(firstStart)
 	if stated, isRemoved := client.FindRemoval(context.WithoutCancel(ctx)); isRemoved {
 		if lost, isLost := config.findLostCredential(stated); isLost {
-			_, err = config.repeatJoin(ctx, lost, nil)
+			_, err = config.repeatJoin(ctx, lost)
 			return err
 		}
 		endTime := time.Now().Add(-stated.Age)

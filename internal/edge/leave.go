@@ -122,7 +122,7 @@ func Leave(ctx context.Context, config Config) error {
 	if stated, isRemoved := e.newJoinClient().FindRemoval(context.WithoutCancel(ctx)); isRemoved && stated.IsLoss(e.Credential.FirstEpoch, e.Now()) {
 		joinContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), repeatedJoinTimeout)
 		defer cancel()
-		if e.Credential, err = e.repeatJoin(joinContext, e.Credential, nil); err != nil {
+		if e.Credential, err = e.repeatJoin(joinContext, e.Credential); err != nil {
 			return wrapLeaveError(err)
 		}
 	}

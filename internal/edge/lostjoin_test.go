@@ -47,6 +47,8 @@ func TestRepeatedJoinStatesTheAgeOfTheFirstAttempt(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.sleepUntil(7)
 		h.loseJoin(time.Hour)
+		testkit.RequireNoError(t, h.stop(false))
+		h.start()
 		h.setAllSilent(false)
 		var join *ingestpb.JoinRequest
 		for ; join.GetLostEdgeId() == 0 && time.Since(h.firstEpoch.Start()) < time.Minute; time.Sleep(100 * time.Millisecond) {

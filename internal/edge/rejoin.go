@@ -182,20 +182,16 @@ func (c *Config) findLostCredential(stated credential.Removal) (_ credential.Cre
 	return stored, err == nil && stated.IsLoss(stored.FirstEpoch, c.Now())
 }
 
-// repeatJoin is join.Client.RepeatJoin from the first epoch of lost. If the host's clock is wrong, the cluster dates the join by
-// its age, which knownStart, unless it is nil or of another join, states exactly. The epoch's start could date it an epoch earlier.
-func (c *Config) repeatJoin(ctx context.Context, lost credential.Credential, knownStart *join.Start) (credential.Credential, error) {
+// repeatJoin is join.Client.RepeatJoin from the first epoch of lost.
+func (c *Config) repeatJoin(ctx context.Context, lost credential.Credential) (credential.Credential, error) {
 	c.Logger.Warn("a recovery has lost the host's join; repeating it", "edge_id", lost.EdgeID, "first_epoch", lost.FirstEpoch)
 	client, now := c.newJoinClient(), c.Now()
-	if knownStart != nil && knownStart.Epoch == lost.FirstEpoch {
-		return client.RepeatJoin(ctx, lost, *knownStart)
-	}
 	return client.RepeatJoin(ctx, lost, client.ComputeStart(now, max(now.Sub(lost.FirstEpoch.Start()), 0)))
 }
 
 // regainEnrollment is repeatJoin for a running edge. After a failure, the uplink reports the loss again.
 func (e *edge) regainEnrollment(ctx context.Context, lost credential.Credential) {
-	if joined, err := e.repeatJoin(ctx, lost, e.joinStart); err != nil {
+	if joined, err := e.repeatJoin(ctx, lost); err != nil {
 		e.Logger.Error("repeat the join", "error", err)
 	} else if joined.EdgeID != lost.EdgeID {
 		e.replaceIdentity(joined)

@@ -29,6 +29,8 @@ import (
 const (
 	requestFileName    = "join.yaml"
 	credentialFileName = "credential.yaml"
+	// joinedStartFileName holds the Start of the request that has led to the credential.
+	joinedStartFileName = "joined.yaml"
 )
 
 // Client joins and leaves for one edge. The caller holds the lock of Directory.
@@ -165,6 +167,11 @@ func (c Client) enroll(ctx context.Context, requestPath string) (credential.Cred
 // RepeatJoin enrolls the edge of lost again from start, after a recovery has lost its join. It retries until ctx ends.
 // The edge retains its ID, and so can deliver its spool, unless the result has another, which then is stored.
 func (c Client) RepeatJoin(ctx context.Context, lost credential.Credential, start Start) (credential.Credential, error) {
+	// The age dates the join of a host with a wrong clock, and one from the start of lost.FirstEpoch could date it an epoch earlier.
+	var exact Start
+	if configfile.Load(filepath.Join(c.Directory, joinedStartFileName), &exact) == nil && exact.Epoch == lost.FirstEpoch && exact.BootID == start.BootID {
+		start = exact
+	}
 	pending := request{Name: lost.Edge, Token: lost.Token, Start: start, lostEdgeID: lost.EdgeID}
 	if c.ReadConfiguration != nil {
 		if schemas := c.ReadConfiguration().GetSchemas(); len(schemas) > 0 {
@@ -180,6 +187,7 @@ func (c Client) RepeatJoin(ctx context.Context, lost credential.Credential, star
 
 func (c Client) saveCredential(pending request, reply *ingestpb.JoinResponse, token credential.JoinToken) (credential.Credential, error) {
 	c.Logger.Info("joined", "name", pending.Name, "edge_id", reply.GetEdgeId(), "region", reply.GetRegion())
+	_ = configfile.Save(filepath.Join(c.Directory, joinedStartFileName), pending.Start) // Without it, RepeatJoin may date the host early.
 	err := credential.Credential{
 		Edge:         pending.Name,
 		EdgeID:       traffic.EdgeID(reply.GetEdgeId()),
