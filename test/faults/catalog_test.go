@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -112,26 +113,43 @@ func (i *injector) moveRegionsAndBack() {
 	if names = names[len(names)/2:]; len(names) == 0 {
 		return
 	}
-	var firstEpochs []traffic.Epoch
-	for _, shard := range []int{(i.shard + 1) % i.shardCount, i.shard} {
-		i.waitForIngest()
-		var firstEpoch traffic.Epoch
-		i.repeatCall(func(ctx context.Context) error {
-			moved, err := i.client.MoveRegions(ctx, names, shard)
-			if err == nil {
-				firstEpoch = moved[0].FirstEpoch
-			}
-			return err
-		})
-		i.logf("  the regions %q are on shard %d from epoch %d on", names, shard, firstEpoch)
-		firstEpochs = append(firstEpochs, firstEpoch)
-		time.Sleep(time.Until(firstEpoch.End().Add(2 * time.Second)))
+	firstEpoch, isLent := i.moveRegions(names, (i.shard+1)%i.shardCount)
+	if !isLent {
+		return
+	}
+	endEpoch, isReturned := i.moveRegions(names, i.shard)
+	if !isReturned {
+		endEpoch = math.MaxInt64
 	}
 	i.record.mutex.Lock()
 	defer i.record.mutex.Unlock()
 	for _, name := range names {
-		i.record.regionMoves = append(i.record.regionMoves, regionMove{name, firstEpochs[0], firstEpochs[1]})
+		i.record.regionMoves = append(i.record.regionMoves, regionMove{name, firstEpoch, endEpoch})
 	}
+}
+
+// moveRegions returns once the first epoch of the move is due, or once it is known not to have been made.
+func (i *injector) moveRegions(names []string, shard int) (firstEpoch traffic.Epoch, isMade bool) {
+	i.waitForIngest()
+	isMade = i.repeatCall(func(ctx context.Context) error {
+		moved, err := i.client.MoveRegions(ctx, names, shard)
+		if err == nil {
+			firstEpoch = moved[0].FirstEpoch
+		}
+		return err
+	}) || i.readOutcome(func(ctx context.Context, c *client.Client) (bool, error) {
+		regions, err := c.ListRegions(ctx)
+		index := slices.IndexFunc(regions, func(region api.Region) bool { return region.Name == names[0] && region.Shard == shard })
+		if index >= 0 {
+			firstEpoch = regions[index].FirstEpoch
+		}
+		return index >= 0, err
+	})
+	if isMade {
+		i.logf("  the regions %q are on shard %d from epoch %d on", names, shard, firstEpoch)
+		time.Sleep(time.Until(firstEpoch.End().Add(2 * time.Second)))
+	}
+	return firstEpoch, isMade
 }
 
 func (i *injector) partitionLastShard() (heal func()) {
@@ -144,15 +162,62 @@ func (i *injector) partitionLastShard() (heal func()) {
 	}
 }
 
-func (i *injector) repeatCall(call func(context.Context) error) {
-	if err := waitUntil(func() error { return call(i.t.Context()) }); err != nil {
+// repeatCall reports a violation if call never succeeds. Its change may then have been made or not.
+func (i *injector) repeatCall(call func(context.Context) error) (hasSucceeded bool) {
+	err := waitUntil(func() error { return call(i.t.Context()) })
+	if err != nil {
 		i.addViolation(audit.Recovery, "a change of the catalog never succeeded: %v", err)
+	}
+	return err == nil
+}
+
+// readOutcome reports whether the first shard has a change whose calls have all failed, since only their replies may be lost.
+func (i *injector) readOutcome(hasChange changeProbe) (isMade bool) {
+	i.repeatCall(func(ctx context.Context) (err error) {
+		for _, m := range i.listMembers(0) {
+			if isMade, err = hasChange(ctx, m.client); err == nil {
+				break
+			}
+		}
+		return err
+	})
+	return isMade
+}
+
+// changeProbe reports whether the shard of a client has some change.
+type changeProbe func(context.Context, *client.Client) (bool, error)
+
+// boundLostDate sets the epochs of change to every date that it can have, for want of a reply.
+func (i *injector) boundLostDate(change *catalogChange) {
+	change.firstEpoch, change.lastEpoch = traffic.EpochAt(change.start), i.findLatestDate(time.Now())
+}
+
+// findLatestDate returns the latest epoch from which a change can apply that every shard has at now.
+func (i *injector) findLatestDate(now time.Time) traffic.Epoch {
+	if i.sketchmonBinary == "" {
+		now = now.Add(maxClockStep)
+	}
+	return traffic.EpochAt(now.Add(traffic.ClockTolerance)) + 1
+}
+
+// findRegion returns the region of an edge in roster, or "" if that lacks it.
+func (i *injector) findRegion(roster []traffic.Edge, edgeIndex int) string {
+	if index := slices.IndexFunc(roster, func(e traffic.Edge) bool { return e.Name == i.workload.Edges[edgeIndex].Name }); index >= 0 {
+		return roster[index].Region
+	}
+	return ""
+}
+
+func (i *injector) newRegionProbe(edgeIndex int, region string) changeProbe {
+	return func(ctx context.Context, c *client.Client) (bool, error) {
+		roster, err := c.Roster(ctx)
+		return err == nil && i.findRegion(roster, edgeIndex) == region, err
 	}
 }
 
 // waitForCopies returns the time by which every shard has passed hasChange. One member speaks for
 // its shard, because every read follows what the shard has committed.
-func (i *injector) waitForCopies(hasChange func(context.Context, *client.Client) (bool, error)) time.Time {
+func (i *injector) waitForCopies(hasChange changeProbe) time.Time {
 	for shard := 1; shard < i.shardCount; shard++ {
 		i.repeatCall(func(ctx context.Context) (err error) {
 			for _, m := range i.listMembers(shard) {
@@ -177,24 +242,17 @@ func (i *injector) recordRegion(edgeIndex int, change catalogChange) {
 	i.record.mutex.Unlock()
 	change.copiedAt = i.waitForCopies(func(ctx context.Context, c *client.Client) (bool, error) {
 		roster, err := c.Roster(ctx)
-		region := ""
-		if index := slices.IndexFunc(roster, func(e traffic.Edge) bool { return e.Name == i.workload.Edges[edgeIndex].Name }); index >= 0 {
-			region = roster[index].Region
-		}
 		isPending := false
 		if err == nil && change.value == "" {
 			isPending, err = hasPendingRemoval(ctx, c, roster, formerRegions)
 		}
-		return err == nil && region == change.value && !isPending, err
+		return err == nil && i.findRegion(roster, edgeIndex) == change.value && !isPending, err
 	})
 	i.record.mutex.Lock()
 	defer i.record.mutex.Unlock()
 	if change.value == "" && change.lastEpoch == 0 {
 		// A removal is dated by the latest clock, and follows the last summary that its shard has accepted.
-		change.lastEpoch = traffic.EpochAt(change.copiedAt.Add(traffic.ClockTolerance)) + 1
-		if i.sketchmonBinary == "" {
-			change.lastEpoch += traffic.Epoch(maxClockStep / traffic.EpochDuration)
-		}
+		change.lastEpoch = i.findLatestDate(change.copiedAt)
 	}
 	i.logf("  edge %d has the region %q from epoch %d to %d on", edgeIndex+1, change.value, change.firstEpoch, change.lastEpoch)
 	i.record.regionChanges[edgeIndex] = append(i.record.regionChanges[edgeIndex], change)
@@ -254,19 +312,28 @@ func (i *injector) replaceCustomerMap(heal func()) {
 			i.addViolation(audit.Durable, "a customer map needed no confirmation, although shard %d was cut off", i.shard)
 		}
 	}
-	var replaced api.CustomerMapChange
-	i.repeatCall(func(ctx context.Context) (err error) {
-		replaced, err = i.client.ChangeCustomers(ctx, table, api.CustomerMapOptions{IsConfirmed: heal != nil})
+	hasMap := func(ctx context.Context, c *client.Client) (bool, error) {
+		exported, err := c.ExportCustomers(ctx)
+		return bytes.Contains(exported, []byte(names[len(names)-1])), err
+	}
+	hasSucceeded := i.repeatCall(func(ctx context.Context) error {
+		replaced, err := i.client.ChangeCustomers(ctx, table, api.CustomerMapOptions{IsConfirmed: heal != nil})
+		if err == nil {
+			change.value, change.firstEpoch, change.lastEpoch = strconv.Itoa(replaced.PrefixCount), replaced.FirstEpoch, replaced.FirstEpoch
+		}
 		return err
 	})
 	if heal != nil {
 		heal()
 	}
-	change.value, change.firstEpoch, change.lastEpoch = strconv.Itoa(replaced.PrefixCount), replaced.FirstEpoch, replaced.FirstEpoch
-	change.copiedAt = i.waitForCopies(func(ctx context.Context, c *client.Client) (bool, error) {
-		exported, err := c.ExportCustomers(ctx)
-		return bytes.Contains(exported, []byte(names[len(names)-1])), err
-	})
+	if !hasSucceeded {
+		if !i.readOutcome(hasMap) {
+			return
+		}
+		change.value = strconv.Itoa(bytes.Count(table, []byte("\n")) - 1)
+		i.boundLostDate(&change)
+	}
+	change.copiedAt = i.waitForCopies(hasMap)
 	i.logf("  the customer map has %s prefixes from epoch %d on", change.value, change.firstEpoch)
 	i.record.mapChanges = append(i.record.mapChanges, change)
 }
@@ -296,13 +363,19 @@ func (i *injector) moveEdge(heal func()) {
 		}
 		heal()
 	}
-	i.repeatCall(func(ctx context.Context) error {
+	hasSucceeded := i.repeatCall(func(ctx context.Context) error {
 		updated, err := i.client.UpdateEdges(ctx, updates)
 		if err == nil {
 			change.firstEpoch, change.lastEpoch = updated[0].FirstEpoch, updated[0].FirstEpoch
 		}
 		return err
 	})
+	if !hasSucceeded {
+		if !i.readOutcome(i.newRegionProbe(moved, change.value)) {
+			return
+		}
+		i.boundLostDate(&change)
+	}
 	i.recordRegion(moved, change)
 }
 
@@ -339,14 +412,20 @@ func (i *injector) removeRegion() {
 	if len(removed) == 0 || 2*(len(indexes)-len(removed)) < i.edgeCount-i.lateEdgeCount {
 		return
 	}
-	i.record.mutex.Lock()
-	for _, index := range removed {
-		i.record.isRemoved[index] = true
+	setRemoved := func(isRemoved bool) {
+		i.record.mutex.Lock()
+		defer i.record.mutex.Unlock()
+		for _, index := range removed {
+			i.record.isRemoved[index] = isRemoved
+		}
 	}
-	i.record.mutex.Unlock()
+	setRemoved(true)
 	change := catalogChange{start: time.Now()}
 	change.firstEpoch = traffic.EpochAt(change.start) + 1
-	i.repeatCall(func(ctx context.Context) error { return i.client.RemoveEdges(ctx, names) })
+	if !i.repeatCall(func(ctx context.Context) error { return i.client.RemoveEdges(ctx, names) }) && !i.readOutcome(i.newRegionProbe(removed[0], "")) {
+		setRemoved(false)
+		return
+	}
 	for _, index := range removed {
 		i.recordRegion(index, change)
 	}

@@ -186,12 +186,15 @@ func (i *injector) leaveCluster(host *process, joined *joinedEdge, credentialPat
 		}
 		change.lastEpoch = traffic.EpochAt(end.Add(time.Second)) + 1
 	} else {
-		i.repeatCall(func(ctx context.Context) error {
+		hasSucceeded := i.repeatCall(func(ctx context.Context) error {
 			if err := i.client.RemoveEdges(ctx, []string{i.workload.Edges[edgeIndex].Name}); !errors.Is(err, query.ErrNotFound) {
 				return err
 			}
 			return nil
 		})
+		if !hasSucceeded && !i.readOutcome(i.newRegionProbe(edgeIndex, "")) {
+			return
+		}
 	}
 	i.recordRegion(edgeIndex, change)
 }
