@@ -234,7 +234,7 @@ func TestUpdateAfterTwoMovesIsNotRedated(t *testing.T) {
 		for _, shard := range []int{1, 0} {
 			fenced, _ := c.PrepareFences([]string{"moved"}, shard, 121)
 			c.apply(fenced)
-			c.apply(c.PrepareDecision(map[Fence]bool{c.ListFences()[0]: true}))
+			c.apply(c.PrepareDecision(map[Fence]MoveDecision{c.ListFences()[0]: {ShouldCommit: true}}))
 		}
 		updated, _ := c.PrepareUpdate([]Update{update})
 		c.apply(Change{FirstEpoch: 121, UpdatedEdges: updated})

@@ -21,6 +21,26 @@ type Move struct {
 	FirstEpoch traffic.Epoch `json:"first_epoch"`
 	// Number exceeds every earlier result of Catalog.FindOwnershipNumber. It is 0 in a fence.
 	Number uint64 `json:"number,omitempty"`
+	// Exclusion is nil in a fence, and needs feature version 4.
+	Exclusion *MoveExclusion `json:"exclusion,omitempty"`
+}
+
+// MoveExclusion is the edge-epochs that a move and all later ones leave to the move's From, because that has summaries
+// of them. Those are of epochs that had not begun, and need a majority of wrong clocks. It is immutable.
+type MoveExclusion struct {
+	// Edges ascends.
+	Edges []traffic.EdgeID `json:"edges"`
+	// The epochs are [FirstEpoch, EndEpoch), and follow the move's first.
+	FirstEpoch traffic.Epoch `json:"first_epoch"`
+	EndEpoch   traffic.Epoch `json:"end_epoch"`
+}
+
+// hasEdge is false for a nil e.
+func (e *MoveExclusion) hasEdge(id traffic.EdgeID) (isListed bool) {
+	if e != nil {
+		_, isListed = slices.BinarySearch(e.Edges, id)
+	}
+	return isListed
 }
 
 // Fence is a move that is neither committed nor aborted.
@@ -39,9 +59,25 @@ type regionMoves struct {
 	Version uint64
 }
 
-// findMove returns the position in Committed of the move that starts in epoch.
-func (m regionMoves) findMove(epoch traffic.Epoch) (index int, exists bool) {
-	return slices.BinarySearchFunc(m.Committed, epoch, func(move Move, epoch traffic.Epoch) int { return cmp.Compare(move.FirstEpoch, epoch) })
+// listBoundaries returns, in ascending order, the epochs at which the owner of the region's edge with the given ID can change.
+func (m regionMoves) listBoundaries(id traffic.EdgeID) (epochs []traffic.Epoch) {
+	for _, move := range m.Committed {
+		if epochs = append(epochs, move.FirstEpoch); move.Exclusion.hasEdge(id) {
+			epochs = append(epochs, move.Exclusion.FirstEpoch, move.Exclusion.EndEpoch)
+		}
+	}
+	slices.Sort(epochs)
+	return epochs
+}
+
+// findExcludingMove returns the first move that excludes epoch of the edge with the given ID.
+func (m regionMoves) findExcludingMove(id traffic.EdgeID, epoch traffic.Epoch) (_ Move, exists bool) {
+	for _, move := range m.Committed {
+		if move.Exclusion.hasEdge(id) && move.Exclusion.FirstEpoch <= epoch && epoch < move.Exclusion.EndEpoch {
+			return move, true
+		}
+	}
+	return Move{}, false
 }
 
 // FindRegionShard returns the number of the shard that owns region in epoch.
@@ -57,14 +93,36 @@ func (r *roster) FindRegionShard(region string, epoch traffic.Epoch) int {
 // FindOwner returns the only shard that may accept or refuse the summary of epoch from the edge with the given
 // ID, and whether a fence makes it wait. An epoch outside the edge's records belongs to the nearest one.
 func (r *roster) FindOwner(id traffic.EdgeID, epoch traffic.Epoch) (shard int, isFenced bool) {
+	record := r.findNearestRecord(id, epoch)
+	if record == nil {
+		return AnyShard, false
+	}
+	fence := r.moves[record.Region].Fence
+	return record.Shard, fence != nil && epoch >= fence.FirstEpoch || r.isEdgeFenced(id, epoch)
+}
+
+// FindServingShard returns the shard that the edge with the given ID should use in epoch. That is its owner, apart from
+// a MoveExclusion: only a move raises the term of plans, so an edge that returned would ignore those of its shard.
+func (r *roster) FindServingShard(id traffic.EdgeID, epoch traffic.Epoch) int {
+	record := r.findNearestRecord(id, epoch)
+	if record == nil {
+		return AnyShard
+	}
+	if _, isExcluded := r.moves[record.Region].findExcludingMove(id, epoch); isExcluded {
+		return r.FindRegionShard(record.Region, epoch)
+	}
+	return record.Shard
+}
+
+// findNearestRecord returns nil only for an ID without records.
+func (r *roster) findNearestRecord(id traffic.EdgeID, epoch traffic.Epoch) *Edge {
 	records := r.listRecords(id)
 	for index, record := range records {
 		if max(epoch, record.FirstEpoch) < record.EndEpoch || index == len(records)-1 {
-			fence := r.moves[record.Region].Fence
-			return record.Shard, fence != nil && epoch >= fence.FirstEpoch || r.isEdgeFenced(id, epoch)
+			return record
 		}
 	}
-	return AnyShard, false
+	return nil
 }
 
 // ListOwners returns, in ascending order, the shards that have a record of the edge with the given ID that ends after epoch.
@@ -178,17 +236,27 @@ func (c *Catalog) PrepareFences(regions []string, shard int, firstEpoch traffic.
 	return change, nil
 }
 
-// PrepareDecision returns the change that commits each fence that is true in isReady, and aborts each
-// that is false. It omits those that another change has ended.
-func (c *Catalog) PrepareDecision(isReady map[Fence]bool) (change Change) {
+// MoveDecision is the outcome of a fence's confirmations.
+type MoveDecision struct {
+	ShouldCommit bool
+	// Exclusion becomes that of the move.
+	Exclusion *MoveExclusion
+}
+
+// PrepareDecision returns the change that commits or aborts each fence of decisions. It omits those that another change has ended.
+func (c *Catalog) PrepareDecision(decisions map[Fence]MoveDecision) (change Change) {
 	number := c.FindOwnershipNumber(AnyShard) + 1
 	for _, fence := range c.ListFences() {
-		shouldCommit, isDecided := isReady[fence]
+		decision, isDecided := decisions[fence]
 		// A merge of an earlier release can have restored a fence that a later move has superseded.
-		if shouldCommit && fence.From == c.regionShards[fence.Region] && fence.FirstEpoch > c.FindLastMove(fence.Region).FirstEpoch {
-			fence.Number = number
+		if decision.ShouldCommit && fence.From == c.regionShards[fence.Region] && fence.FirstEpoch > c.FindLastMove(fence.Region).FirstEpoch {
+			fence.Number, fence.Exclusion = number, decision.Exclusion
 			change.Moves = append(change.Moves, fence.Move)
 			change.FirstEpoch = max(change.FirstEpoch, fence.FirstEpoch)
+			if fence.Exclusion != nil {
+				// No snapshot may replace the change before then, since it has only each edge's last record.
+				change.FirstEpoch = max(change.FirstEpoch, fence.Exclusion.EndEpoch)
+			}
 		} else if isDecided {
 			change.AbortedMoves = append(change.AbortedMoves, fence.Region)
 		}
@@ -249,7 +317,7 @@ func (c *Catalog) applyMove(move Move, ids []traffic.EdgeID, openEpoch traffic.E
 	}
 	addLateEdges()
 	moves := c.moves[move.Region]
-	index, _ := moves.findMove(move.FirstEpoch)
+	index, _ := slices.BinarySearchFunc(moves.Committed, move, func(a, b Move) int { return cmp.Compare(a.FirstEpoch, b.FirstEpoch) })
 	moves.Committed = slices.Insert(slices.Clone(moves.Committed), index, move)
 	if moves.Fence != nil && moves.Fence.FirstEpoch <= move.FirstEpoch {
 		moves.Fence = nil
@@ -265,17 +333,23 @@ func (c *Catalog) applyMove(move Move, ids []traffic.EdgeID, openEpoch traffic.E
 	c.rosterEpochs.Insert(move.FirstEpoch)
 }
 
-// splitRecord returns record as one part for each shard that owns its region in its epochs.
+// splitRecord returns record as one part for each shard that owns its epochs.
 func (r *roster) splitRecord(record Edge) (parts []Edge) {
-	committed := r.moves[record.Region].Committed
-	if len(committed) > 0 {
-		record.Shard = r.FindRegionShard(record.Region, record.FirstEpoch)
+	moves := r.moves[record.Region]
+	findShard := func(epoch traffic.Epoch) int {
+		if move, isExcluded := moves.findExcludingMove(record.ID, epoch); isExcluded {
+			return move.From
+		}
+		return r.FindRegionShard(record.Region, epoch)
 	}
-	for _, move := range committed {
-		if record.FirstEpoch < move.FirstEpoch && move.FirstEpoch < record.EndEpoch {
+	if len(moves.Committed) > 0 {
+		record.Shard = findShard(record.FirstEpoch)
+	}
+	for _, epoch := range moves.listBoundaries(record.ID) {
+		if record.FirstEpoch < epoch && epoch < record.EndEpoch {
 			parts = append(parts, record)
-			parts[len(parts)-1].EndEpoch = move.FirstEpoch
-			record.FirstEpoch, record.Shard = move.FirstEpoch, r.FindRegionShard(record.Region, move.FirstEpoch)
+			parts[len(parts)-1].EndEpoch = epoch
+			record.FirstEpoch, record.Shard = epoch, findShard(epoch)
 		}
 	}
 	return append(parts, record)
@@ -306,7 +380,7 @@ func (r *roster) splitRecords(id traffic.EdgeID) {
 
 // isMoveBoundary reports whether a move of its region divides the edge of record into two parts at epoch.
 func (r *roster) isMoveBoundary(record *Edge, epoch traffic.Epoch) bool {
-	_, isMoved := r.moves[record.Region].findMove(epoch)
+	isMoved := slices.Contains(r.moves[record.Region].listBoundaries(record.ID), epoch)
 	first, end := r.FindEnrollment(record.ID)
 	return isMoved && first < epoch && epoch < end
 }

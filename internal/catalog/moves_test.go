@@ -3,7 +3,7 @@ package catalog_test
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"reflect"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -28,10 +28,12 @@ func TestEachEpochHasTheOwnerOfItsRegion(t *testing.T) {
 		type host struct {
 			region     int
 			first, end traffic.Epoch
+			// excludedOwners has the epochs that a move has left to their shard.
+			excludedOwners map[traffic.Epoch]int
 		}
 		var hosts []host
 		enroll := func(region int, first traffic.Epoch) {
-			hosts = append(hosts, host{region, first, epochCount})
+			hosts = append(hosts, host{region, first, epochCount, map[traffic.Epoch]int{}})
 			shard, _ := current.RegionShard(regions[region])
 			edge := traffic.Edge{ID: traffic.EdgeID(len(hosts)), Name: fmt.Sprint(len(hosts)), Region: regions[region]}
 			apply(current, catalog.Change{AddedEdges: []catalog.Edge{{Edge: edge, Shard: shard, FirstEpoch: first}}})
@@ -62,7 +64,16 @@ func TestEachEpochHasTheOwnerOfItsRegion(t *testing.T) {
 				apply(current, fenced)
 				for _, fence := range current.ListFences() {
 					shouldCommit := rapid.IntRange(0, 3).Draw(t, "decision") > 0
-					apply(current, current.PrepareDecision(map[catalog.Fence]bool{fence: shouldCommit}))
+					decision := catalog.MoveDecision{ShouldCommit: shouldCommit}
+					if first := fence.FirstEpoch + traffic.Epoch(rapid.IntRange(-5, 10).Draw(t, "exclusion")); shouldCommit && first > fence.FirstEpoch && h.region == region {
+						decision.Exclusion = &catalog.MoveExclusion{Edges: []traffic.EdgeID{traffic.EdgeID(index + 1)}, FirstEpoch: first, EndEpoch: first + 3}
+						for epoch := first; epoch < first+3; epoch++ {
+							if _, exists := h.excludedOwners[epoch]; !exists {
+								h.excludedOwners[epoch] = fence.From
+							}
+						}
+					}
+					apply(current, current.PrepareDecision(map[catalog.Fence]catalog.MoveDecision{fence: decision}))
 					for epoch := fence.FirstEpoch; shouldCommit && epoch < epochCount; epoch++ {
 						owners[region][epoch] = fence.To
 					}
@@ -75,12 +86,19 @@ func TestEachEpochHasTheOwnerOfItsRegion(t *testing.T) {
 				id := traffic.EdgeID(index + 1)
 				for epoch := first; epoch < epochCount; epoch++ {
 					isEnrolled := h.first <= epoch && epoch < h.end
+					expectedOwner, isExcluded := h.excludedOwners[epoch]
+					if !isExcluded {
+						expectedOwner = owners[h.region][epoch]
+					}
+					if shard := actual.FindServingShard(id, epoch); isEnrolled && shard != owners[h.region][epoch] {
+						t.Fatalf("%s: shard %d serves edge %d in epoch %d", name, shard, id, epoch)
+					}
 					for shard := range shardCount {
-						if expected := isEnrolled && shard == owners[h.region][epoch]; actual.IsExpected(shard, id, epoch) != expected {
+						if expected := isEnrolled && shard == expectedOwner; actual.IsExpected(shard, id, epoch) != expected {
 							t.Fatalf("%s: shard %d expects edge %d in epoch %d: %t", name, shard, id, epoch, !expected)
 						}
 					}
-					if owner, isFenced := actual.FindOwner(id, epoch); isEnrolled && (isFenced || owner != owners[h.region][epoch]) {
+					if owner, isFenced := actual.FindOwner(id, epoch); isEnrolled && (isFenced || owner != expectedOwner) {
 						t.Fatalf("%s: edge %d has the owner %d in epoch %d, and a fence: %t", name, id, owner, epoch, isFenced)
 					}
 				}
@@ -88,7 +106,7 @@ func TestEachEpochHasTheOwnerOfItsRegion(t *testing.T) {
 			if ids := actual.ListFutureDatedEdges(max(now+1, first)); len(ids) > 0 {
 				t.Fatalf("%s: the moves of edges %v would be redated", name, ids)
 			}
-			if !slices.Equal(actual.ListMoves(), expectedMoves) {
+			if !reflect.DeepEqual(actual.ListMoves(), expectedMoves) {
 				t.Fatalf("%s has the moves %v, expected %v", name, actual.ListMoves(), expectedMoves)
 			}
 		}
@@ -123,7 +141,7 @@ func TestFenceHoldsUntilItsOwnDecision(t *testing.T) {
 	aborted := current.ListFences()[0]
 	apply(current.PrepareFences([]string{"fra"}, 0, 10))
 	apply(current.PrepareFences([]string{"fra"}, 1, 10))
-	if change := current.PrepareDecision(map[catalog.Fence]bool{aborted: true}); !change.IsEmpty() {
+	if change := current.PrepareDecision(map[catalog.Fence]catalog.MoveDecision{aborted: {ShouldCommit: true}}); !change.IsEmpty() {
 		t.Errorf("the confirmation of an aborted fence gives %+v", change)
 	}
 	for epoch, expected := range map[traffic.Epoch]bool{9: false, 10: true} {

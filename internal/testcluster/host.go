@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -28,6 +29,8 @@ type Host struct {
 	CountsEgress bool
 	// ClockOffset is the error of the host's wall clock.
 	ClockOffset time.Duration
+	// clockStep is added to it, in nanoseconds.
+	clockStep atomic.Int64
 
 	// The edge's goroutines call the functions below.
 
@@ -68,7 +71,12 @@ func (c *Cluster) NewHost(name string) *Host {
 func (h *Host) formatEndpoint() string { return fmt.Sprint("host", h.Index) }
 
 // ReadClock reads the host's wall clock.
-func (h *Host) ReadClock() time.Time { return time.Now().Add(h.ClockOffset) }
+func (h *Host) ReadClock() time.Time {
+	return time.Now().Add(h.ClockOffset + time.Duration(h.clockStep.Load()))
+}
+
+// SetClockOffset steps the host's wall clock to the true time plus offset, also while its edge runs.
+func (h *Host) SetClockOffset(offset time.Duration) { h.clockStep.Store(int64(offset - h.ClockOffset)) }
 
 // Enroll runs "fleet add" with the host's name and the other fields of request, and installs the credential.
 // A later call reuses the host's credential, also one from a join, as the repetition of a lost enrollment does.

@@ -107,8 +107,8 @@ type CoordinatorClient interface {
 	// ReadChanges returns a page of the []catalog.Change that follow the version.
 	ReadChanges(ctx context.Context, in *CatalogVersion, opts ...grpc.CallOption) (*JSON, error)
 	ReadCustomerMap(ctx context.Context, in *CustomerMapRequest, opts ...grpc.CallOption) (*CustomerMap, error)
-	// ConfirmCatalog returns the shard's highest epoch with a summary, once it has the sender's catalog and so its fences.
-	ConfirmCatalog(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*Epoch, error)
+	// ConfirmCatalog describes the shard's newest summaries, once it has the sender's catalog and so its fences.
+	ConfirmCatalog(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*CatalogConfirmation, error)
 	// ConfirmFences bounds the summaries of some edges, once the shard has the sender's catalog. It needs feature version 4.
 	ConfirmFences(ctx context.Context, in *EdgesRequest, opts ...grpc.CallOption) (*EdgeSpans, error)
 	// ReadEnrollments returns the epochs in which the shard's copy of the sender's catalog expects some edges. It needs feature version 4.
@@ -296,9 +296,9 @@ func (c *coordinatorClient) ReadCustomerMap(ctx context.Context, in *CustomerMap
 	return out, nil
 }
 
-func (c *coordinatorClient) ConfirmCatalog(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*Epoch, error) {
+func (c *coordinatorClient) ConfirmCatalog(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*CatalogConfirmation, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Epoch)
+	out := new(CatalogConfirmation)
 	err := c.cc.Invoke(ctx, Coordinator_ConfirmCatalog_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -877,8 +877,8 @@ type CoordinatorServer interface {
 	// ReadChanges returns a page of the []catalog.Change that follow the version.
 	ReadChanges(context.Context, *CatalogVersion) (*JSON, error)
 	ReadCustomerMap(context.Context, *CustomerMapRequest) (*CustomerMap, error)
-	// ConfirmCatalog returns the shard's highest epoch with a summary, once it has the sender's catalog and so its fences.
-	ConfirmCatalog(context.Context, *Sender) (*Epoch, error)
+	// ConfirmCatalog describes the shard's newest summaries, once it has the sender's catalog and so its fences.
+	ConfirmCatalog(context.Context, *Sender) (*CatalogConfirmation, error)
 	// ConfirmFences bounds the summaries of some edges, once the shard has the sender's catalog. It needs feature version 4.
 	ConfirmFences(context.Context, *EdgesRequest) (*EdgeSpans, error)
 	// ReadEnrollments returns the epochs in which the shard's copy of the sender's catalog expects some edges. It needs feature version 4.
@@ -1017,7 +1017,7 @@ func (UnimplementedCoordinatorServer) ReadChanges(context.Context, *CatalogVersi
 func (UnimplementedCoordinatorServer) ReadCustomerMap(context.Context, *CustomerMapRequest) (*CustomerMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCustomerMap not implemented")
 }
-func (UnimplementedCoordinatorServer) ConfirmCatalog(context.Context, *Sender) (*Epoch, error) {
+func (UnimplementedCoordinatorServer) ConfirmCatalog(context.Context, *Sender) (*CatalogConfirmation, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmCatalog not implemented")
 }
 func (UnimplementedCoordinatorServer) ConfirmFences(context.Context, *EdgesRequest) (*EdgeSpans, error) {

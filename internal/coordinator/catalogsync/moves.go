@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -103,10 +106,10 @@ func (s *Syncer) decideMoves(ctx context.Context, fenced *catalog.Catalog) (_ *c
 	if len(fences) == 0 {
 		return fenced, nil, nil
 	}
-	confirmations := map[int]func() (*peerpb.Epoch, error){}
+	confirmations := map[int]func() (*peerpb.CatalogConfirmation, error){}
 	for _, fence := range fences {
 		for _, number := range []int{fence.From, fence.To} {
-			confirmations[number] = sync.OnceValues(func() (*peerpb.Epoch, error) {
+			confirmations[number] = sync.OnceValues(func() (*peerpb.CatalogConfirmation, error) {
 				return s.peers.ReadShard(number).ConfirmCatalog(ctx, s.describeSender(fenced))
 			})
 		}
@@ -116,20 +119,34 @@ func (s *Syncer) decideMoves(ctx context.Context, fenced *catalog.Catalog) (_ *c
 		calls.Go(func() { _, _ = confirm() })
 	}
 	calls.Wait()
-	isReady, causes := map[catalog.Fence]bool{}, map[string]error{}
+	decisions, causes := map[catalog.Fence]catalog.MoveDecision{}, map[string]error{}
 	for _, fence := range fences {
-		highest, fromErr := confirmations[fence.From]()
+		confirmation, fromErr := confirmations[fence.From]()
 		_, toErr := confirmations[fence.To]()
-		if fromErr == nil && traffic.Epoch(highest.Epoch) >= fence.FirstEpoch {
-			fromErr = fmt.Errorf("shard %d already has summaries of epoch %d, and the move starts in epoch %d", fence.From, highest.Epoch, fence.FirstEpoch)
+		future, isFuture := confirmation.GetFutureSummaries()[fence.Region]
+		if highest := traffic.Epoch(confirmation.GetHighestEpoch()); fromErr == nil && highest >= fence.FirstEpoch && !isFuture {
+			fromErr = fmt.Errorf("shard %d already has summaries of epoch %d, and the move starts in epoch %d", fence.From, highest, fence.FirstEpoch)
 		}
 		cause := errors.Join(fromErr, toErr)
-		if isReady[fence] = cause == nil; cause != nil {
+		if decisions[fence] = (catalog.MoveDecision{ShouldCommit: cause == nil, Exclusion: decodeExclusion(future)}); cause != nil {
 			causes[fence.Region] = cause
 		}
 	}
-	current, err := s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) { return current.PrepareDecision(isReady), nil })
+	current, err := s.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) { return current.PrepareDecision(decisions), nil })
 	return current, causes, err
+}
+
+// decodeExclusion returns nil if future, which may be nil, has no edge.
+func decodeExclusion(future *peerpb.FutureSummaries) *catalog.MoveExclusion {
+	if len(future.GetEdgeIds()) == 0 {
+		return nil
+	}
+	span := decodeSpan(future.Epochs)
+	exclusion := &catalog.MoveExclusion{FirstEpoch: span.FirstEpoch, EndEpoch: span.EndEpoch}
+	for _, id := range future.EdgeIds {
+		exclusion.Edges = append(exclusion.Edges, traffic.EdgeID(id))
+	}
+	return exclusion
 }
 
 func (s *Syncer) describeSender(current *catalog.Catalog) *peerpb.Sender {
@@ -137,7 +154,7 @@ func (s *Syncer) describeSender(current *catalog.Catalog) *peerpb.Sender {
 }
 
 // ConfirmCatalog implements peerpb.CoordinatorServer.
-func (s *Syncer) ConfirmCatalog(ctx context.Context, sender *peerpb.Sender) (*peerpb.Epoch, error) {
+func (s *Syncer) ConfirmCatalog(ctx context.Context, sender *peerpb.Sender) (*peerpb.CatalogConfirmation, error) {
 	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
@@ -145,7 +162,30 @@ func (s *Syncer) ConfirmCatalog(ctx context.Context, sender *peerpb.Sender) (*pe
 	if err != nil {
 		return nil, err
 	}
-	return &peerpb.Epoch{Epoch: int64(state.HighestEpoch)}, nil
+	confirmation := &peerpb.CatalogConfirmation{HighestEpoch: int64(state.HighestEpoch), FutureSummaries: map[string]*peerpb.FutureSummaries{}}
+	for _, fence := range state.Catalog.ListFences() {
+		later := state.Feed.From(fence.FirstEpoch)
+		// A summary of an epoch that has begun shows that the first shard's clock is behind.
+		isFuture := fence.FirstEpoch >= state.Cutoff && later.Len() > 0 && later.At(0).Epoch > max(fence.FirstEpoch, s.readCurrentEpoch())
+		if isFuture && fence.From == s.shard && state.Catalog.FeatureVersion() >= catalog.FourthFeatureVersion {
+			confirmation.FutureSummaries[fence.Region] = describeSummaries(state.Catalog, later, fence.Region)
+		}
+	}
+	return confirmation, nil
+}
+
+// describeSummaries bounds the summaries in stored that are of region.
+func describeSummaries(current *catalog.Catalog, stored feed.Feed, region string) *peerpb.FutureSummaries {
+	edges, span := roaring.New(), catalog.Span{}
+	for entry := range stored.All() {
+		for id := range roaring.Values(entry.Stored) {
+			if records := current.ListRecordsUntil(traffic.EdgeID(id), entry.Epoch); len(records) > 0 && records[0].Region == region {
+				edges.Add(id)
+				span = span.Include(catalog.Span{FirstEpoch: entry.Epoch, EndEpoch: entry.Epoch + 1})
+			}
+		}
+	}
+	return &peerpb.FutureSummaries{EdgeIds: edges.ToArray(), Epochs: &peerpb.EdgeSpan{FirstEpoch: int64(span.FirstEpoch), EndEpoch: int64(span.EndEpoch)}}
 }
 
 // ForwardSummary implements ingest.Shards.

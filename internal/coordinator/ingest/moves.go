@@ -87,8 +87,7 @@ func (s *Server) findRoute(current *catalog.Catalog, edge traffic.EdgeID, now ti
 			found.addresses = append(found.addresses, current.Shard(number).IngestAddresses()...)
 		}
 	}
-	owner, _ := current.FindOwner(edge, epoch)
-	found.isGuest = owner != s.config.Shard
+	found.isGuest = current.FindServingShard(edge, epoch) != s.config.Shard
 	return found
 }
 

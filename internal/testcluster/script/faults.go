@@ -86,8 +86,12 @@ func (s *Scenario) setIsolated(line *Line, isIsolated bool) (string, error) {
 	return "", nil
 }
 
-// setClock is "set-clock NODES offset=DURATION".
+// setClock is "set-clock HOST offset=DURATION" or "set-clock NODES offset=DURATION".
 func setClock(s *Scenario, line *Line) (string, error) {
+	if line.HasSubject() {
+		s.findHost(line).SetClockOffset(line.Duration("offset", 0))
+		return "", nil
+	}
 	return s.applyToNodes(line, func(n *testcluster.Node) { n.SetClockOffset(line.Duration("offset", 0)) })
 }
 
