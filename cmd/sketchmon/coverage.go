@@ -2,12 +2,13 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/rivermark/sketchmon/internal/errortype"
 )
 
 // coverageFlag is the share of an answer that a script requires. It implements pflag.Value.
@@ -49,9 +50,9 @@ func (f *coverageFlag) Set(text string) error {
 func (f *coverageFlag) check(isPartial bool, coveredShare float64, isLoadUnknown bool) error {
 	switch {
 	case f.isSet && coveredShare < f.share:
-		return fmt.Errorf("the answer covers %g%%, which is less than --min-coverage %s%.0w", math.Floor(coveredShare*1e4)/100, f, errPartial)
+		return errortype.Errorf(errPartial, "the answer covers %g%%, which is less than --min-coverage %s", math.Floor(coveredShare*1e4)/100, f)
 	case f.share > 0 && isLoadUnknown:
-		return fmt.Errorf("the load of a missing edge is unknown, so the answer may cover less than --min-coverage %s%.0w", f, errPartial)
+		return errortype.Errorf(errPartial, "the load of a missing edge is unknown, so the answer may cover less than --min-coverage %s", f)
 	case isPartial && (!f.isSet || f.share == 1):
 		return errPartial
 	default:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -12,7 +13,7 @@ import (
 // mixes two layers, and a read stays within one by asking only ListLayerShards. See journal/layers.md.
 
 // ErrUnknownLayer indicates a layer that no shard has declared. It wraps ErrConflict.
-var ErrUnknownLayer = fmt.Errorf("there is no layer%.0w", ErrConflict)
+var ErrUnknownLayer = errortype.Errorf(ErrConflict, "there is no layer")
 
 // Layer is what a shard declares about its regions. Any value but the zero one needs feature version 4.
 type Layer struct {
@@ -118,8 +119,8 @@ func (c *Catalog) CheckScope(name traffic.Layer, regions []string, edgeName stri
 }
 
 func newLayerError(kind, name string, actual, requested traffic.Layer) error {
-	return fmt.Errorf("%s %q is in layer %s, not in %s; state `--layer %s`, since layers see the same packets and are never combined%.0w",
-		kind, name, actual, requested, actual, ErrConflict)
+	return errortype.Errorf(ErrConflict, "%s %q is in layer %s, not in %s; state `--layer %s`, since layers see the same packets and are never combined",
+		kind, name, actual, requested, actual)
 }
 
 // PlaceInLayers returns requested with a Shard for each new region outside the default layer. layers is indexed like requested.

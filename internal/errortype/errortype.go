@@ -7,30 +7,43 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-
-	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
-// ErrConflict indicates a change that contradicts the cluster's state.
-var ErrConflict = errors.New("conflict")
-
-// The causes of query.ErrUnavailable besides query.ErrNoQuorum.
+// The classes of error that a client can act on.
 var (
-	// ErrPeerUnreachable indicates that a call between coordinators got no reply.
-	ErrPeerUnreachable = newUnavailableError("no reply from the coordinator")
-	// ErrNotLeader indicates a call that only a shard's leader serves, and that reached none.
-	ErrNotLeader = newUnavailableError("not the leader")
-	// ErrNotReady indicates a replica that has not yet merged an epoch or copied the catalog.
-	ErrNotReady = newUnavailableError("not ready")
-	// ErrShardUnconfirmed indicates a change that needs every shard, of which one has not copied the catalog. Any coordinator would repeat it.
-	ErrShardUnconfirmed = newUnavailableError("a shard has not confirmed the catalog")
-	// ErrSuperseded indicates a call from a generation of a shard that an activation has replaced.
-	ErrSuperseded = newUnavailableError("superseded")
-	// ErrVersionMismatch indicates coordinators whose peer protocols differ.
-	ErrVersionMismatch = newUnavailableError("peer protocol mismatch")
+	// ErrBadRequest indicates invalid input (HTTP 400).
+	ErrBadRequest = errors.New("bad request")
+	// ErrInvalidKey indicates text that is no key of the requested dimension. It wraps ErrBadRequest.
+	ErrInvalidKey = fmt.Errorf("%w", ErrBadRequest)
+	// ErrNotFound indicates something that does not exist, or no longer does (HTTP 404).
+	ErrNotFound = errors.New("not found")
+	// ErrConflict indicates a change that contradicts the cluster's state (HTTP 409).
+	ErrConflict = errors.New("conflict")
+	// ErrUnavailable indicates that another coordinator, or a later call, may succeed (HTTP 503).
+	ErrUnavailable = errors.New("unavailable")
 )
 
-func newUnavailableError(text string) error { return fmt.Errorf("%s%.0w", text, query.ErrUnavailable) }
+// The causes of ErrUnavailable. Each wraps it.
+var (
+	// ErrNoQuorum indicates a coordinator that is in contact with no majority of its shard.
+	ErrNoQuorum = Errorf(ErrUnavailable, "no quorum")
+	// ErrDatabaseMismatch indicates coordinators whose databases of a derived field differ.
+	ErrDatabaseMismatch = Errorf(ErrUnavailable, "database mismatch")
+	// ErrPullLimited indicates a pull that a coordinator refuses, to keep the edges within their limits (HTTP 429).
+	ErrPullLimited = Errorf(ErrUnavailable, "too many pulls")
+	// ErrPeerUnreachable indicates that a call between coordinators got no reply.
+	ErrPeerUnreachable = Errorf(ErrUnavailable, "no reply from the coordinator")
+	// ErrNotLeader indicates a call that only a shard's leader serves, and that reached none.
+	ErrNotLeader = Errorf(ErrUnavailable, "not the leader")
+	// ErrNotReady indicates a replica that has not yet merged an epoch or copied the catalog.
+	ErrNotReady = Errorf(ErrUnavailable, "not ready")
+	// ErrShardUnconfirmed indicates a change that needs every shard, of which one has not copied the catalog. Any coordinator would repeat it.
+	ErrShardUnconfirmed = Errorf(ErrUnavailable, "a shard has not confirmed the catalog")
+	// ErrSuperseded indicates a call from a generation of a shard that an activation has replaced.
+	ErrSuperseded = Errorf(ErrUnavailable, "superseded")
+	// ErrVersionMismatch indicates coordinators whose peer protocols differ.
+	ErrVersionMismatch = Errorf(ErrUnavailable, "peer protocol mismatch")
+)
 
 // Problem is an RFC 9457 problem document.
 type Problem struct {
@@ -57,19 +70,19 @@ var problemTypes = []struct {
 	status   int
 	uri      string
 }{
-	{query.ErrPullLimited, http.StatusTooManyRequests, problemTypePrefix + "pull_limited"},
+	{ErrPullLimited, http.StatusTooManyRequests, problemTypePrefix + "pull_limited"},
 	{ErrShardUnconfirmed, http.StatusServiceUnavailable, problemTypePrefix + "shard_unconfirmed"},
-	{query.ErrNoQuorum, http.StatusServiceUnavailable, problemTypePrefix + "no_quorum"},
+	{ErrNoQuorum, http.StatusServiceUnavailable, problemTypePrefix + "no_quorum"},
 	{ErrPeerUnreachable, http.StatusServiceUnavailable, problemTypePrefix + "peer_unreachable"},
 	{ErrNotLeader, http.StatusServiceUnavailable, problemTypePrefix + "not_leader"},
 	{ErrNotReady, http.StatusServiceUnavailable, problemTypePrefix + "not_ready"},
 	{ErrSuperseded, http.StatusServiceUnavailable, problemTypePrefix + "superseded"},
 	{ErrVersionMismatch, http.StatusServiceUnavailable, problemTypePrefix + "version_mismatch"},
-	{query.ErrDatabaseMismatch, http.StatusServiceUnavailable, problemTypePrefix + "database_mismatch"},
-	{query.ErrUnavailable, http.StatusServiceUnavailable, blankProblemType},
-	{query.ErrInvalidKey, http.StatusBadRequest, problemTypePrefix + "invalid_key"},
-	{query.ErrBadRequest, http.StatusBadRequest, blankProblemType},
-	{query.ErrNotFound, http.StatusNotFound, blankProblemType},
+	{ErrDatabaseMismatch, http.StatusServiceUnavailable, problemTypePrefix + "database_mismatch"},
+	{ErrUnavailable, http.StatusServiceUnavailable, blankProblemType},
+	{ErrInvalidKey, http.StatusBadRequest, problemTypePrefix + "invalid_key"},
+	{ErrBadRequest, http.StatusBadRequest, blankProblemType},
+	{ErrNotFound, http.StatusNotFound, blankProblemType},
 	{ErrConflict, http.StatusConflict, blankProblemType},
 	{errors.ErrUnsupported, http.StatusNotImplemented, blankProblemType},
 }

@@ -41,7 +41,7 @@ var rules = []struct {
 	{
 		importers: patterns{"/stats"},
 		forbidden: patterns{wholeModule},
-		allowed:   slices.Concat(sharedValues, patterns{"/stats", "/parallel", "/querybudget", "/proto/planpb", "/proto/querypb", "/proto/rowpb"}),
+		allowed:   slices.Concat(sharedValues, patterns{"/stats", "/errortype", "/parallel", "/querybudget", "/proto/planpb", "/proto/querypb", "/proto/rowpb"}),
 		reason:    "the edge, the coordinator and the simulator run the same statistics, so they depend on none of them",
 	},
 	{
@@ -74,6 +74,16 @@ var rules = []struct {
 		importers: patterns{"/coordinator/ingest", "/coordinator/peer", "/errortype"},
 		forbidden: patterns{"/api"},
 		reason:    "the protocols of edges and coordinators must not change with the HTTP API",
+	},
+	{
+		importers: patterns{"/errortype"},
+		forbidden: patterns{wholeModule},
+		reason:    "every package may return these errors",
+	},
+	{
+		importers: patterns{"/coordinator/peer"},
+		forbidden: patterns{"/stats", "/catalog", "/coordinator"},
+		reason:    "the transport between coordinators carries any call; peercall knows their types",
 	},
 	{
 		importers: patterns{"/coordinator/replica"},

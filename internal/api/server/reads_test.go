@@ -72,7 +72,7 @@ type emptiedBackend struct{ *apitest.Backend }
 
 func (b emptiedBackend) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
 	if request.Epoch == nil && !request.IsRange() {
-		return nil, fmt.Errorf("%w%.0w", query.ErrNotFound, query.ErrEmptyScope)
+		return nil, errortype.Errorf(query.ErrEmptyScope, "%w", query.ErrNotFound)
 	}
 	return b.Backend.Query(ctx, request)
 }

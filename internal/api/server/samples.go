@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/sampleexport"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 )
 
@@ -26,7 +26,7 @@ var sampleExportParameters = func() []string {
 func (s *server) serveSamples(w http.ResponseWriter, r *http.Request, parameters url.Values) (err error) {
 	exporter, hasRows := s.Backend.(api.SampleExporter)
 	if !hasRows {
-		return fmt.Errorf("only a cluster stores sample rows%.0w", errors.ErrUnsupported)
+		return errortype.Errorf(errors.ErrUnsupported, "only a cluster stores sample rows")
 	}
 	if !parameters.Has("start") {
 		return newBadRequest("an export of sample rows needs the parameter start")

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/baseline"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -28,7 +29,7 @@ const (
 
 var (
 	errBaselineNotPushed  = errors.New("baseline_factor needs the history of pushed fields, in a scope of whole regions; add the rule's fields to the contract's dimensions")
-	errBaselineLacksShard = fmt.Errorf("a shard has not answered for the baselines%.0w", query.ErrUnavailable)
+	errBaselineLacksShard = errortype.Errorf(query.ErrUnavailable, "a shard has not answered for the baselines")
 )
 
 // Baseline is the usual rate of an alert's key.
@@ -199,7 +200,7 @@ func (q ruleQuerier) readBaselines(ctx context.Context, subjects []string, epoch
 	}
 	reading, err := baseline.Read(ctx, q.manager.Querier, q.rule.newRequest(unreadKeys), epoch, time.Duration(q.rule.For))
 	if err != nil {
-		return usual, fmt.Errorf("read the baselines: %s%.0w", err.Error(), query.ErrUnavailable)
+		return usual, errortype.Errorf(query.ErrUnavailable, "read the baselines: %s", err.Error())
 	}
 	if reading.IsComplete {
 		epoch = 0

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -22,7 +23,7 @@ const (
 	pullRenewalEpochCount = 3
 )
 
-var errPullPending = fmt.Errorf("the rule is behind, since its epochs have to be pulled from the edges%.0w", query.ErrUnavailable)
+var errPullPending = errortype.Errorf(query.ErrUnavailable, "the rule is behind, since its epochs have to be pulled from the edges")
 
 // rulePulls holds the pulls that stand in for tables. They run outside Step, which therefore never waits for an edge.
 type rulePulls struct {

@@ -70,7 +70,7 @@ func (a *Admin) checkCustomer(ctx context.Context, name string) error {
 // CreateToken implements api.Access.
 func (a *Admin) CreateToken(ctx context.Context, token api.NewToken) (api.Token, error) {
 	if err := a.validateToken(token); err != nil {
-		return api.Token{}, fmt.Errorf("%w%.0w", err, query.ErrBadRequest)
+		return api.Token{}, errortype.Errorf(query.ErrBadRequest, "%w", err)
 	}
 	if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return api.Token{}, fmt.Errorf("named tokens: %w", err)
@@ -131,7 +131,7 @@ func (a *Admin) RevokeToken(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	if err := a.syncer.waitForAllCopies(ctx); err != nil {
-		return fmt.Errorf("the revocation is stored, but a shard accepts the token until it has copied that: %w%.0w", err, errortype.ErrShardUnconfirmed)
+		return errortype.Errorf(errortype.ErrShardUnconfirmed, "the revocation is stored, but a shard accepts the token until it has copied that: %w", err)
 	}
 	return nil
 }

@@ -115,7 +115,7 @@ func (a *Admin) CommitDates(ctx context.Context, request peercall.Change[api.Dat
 		}
 	}
 	if err := a.syncer.waitForCopies(ctx, corrected.Version(), owners); err != nil {
-		return nil, fmt.Errorf("the correction is stored; repeat the call with the time %s, because %w%.0w", timeText, err, errortype.ErrShardUnconfirmed)
+		return nil, errortype.Errorf(errortype.ErrShardUnconfirmed, "the correction is stored; repeat the call with the time %s, because %w", timeText, err)
 	}
 	return &emptypb.Empty{}, nil
 }
@@ -226,7 +226,7 @@ func countMissingEpochs(current *catalog.Catalog, edge *catalog.Edge, answer *qu
 		switch {
 		case gap.Edge != edge.Name:
 		case gap.Reason == traffic.ReasonShardUnreachable || gap.Reason == traffic.ReasonShardRefused:
-			return 0, fmt.Errorf("it is missing for the reason %s%.0w", gap.Reason, errortype.ErrPeerUnreachable)
+			return 0, errortype.Errorf(errortype.ErrPeerUnreachable, "it is missing for the reason %s", gap.Reason)
 		default:
 			counts = append(counts, max(gap.EpochCount, 1))
 		}

@@ -159,7 +159,7 @@ func (s *Syncer) confirmFences(ctx context.Context, current *catalog.Catalog, fe
 	for index, number := range numbers {
 		if err := errs[index]; err != nil {
 			// The cause is not wrapped, so that no caller repeats the call on another member.
-			errs[index] = fmt.Errorf("shard %d has not stated the last summaries of its edges: %s%.0w", number, err.Error(), errortype.ErrShardUnconfirmed)
+			errs[index] = errortype.Errorf(errortype.ErrShardUnconfirmed, "shard %d has not stated the last summaries of its edges: %s", number, err.Error())
 		}
 		for position, fence := range shardFences[number] {
 			if earlier, exists := confirmation.Summaries[fence.Edge]; errs[index] != nil {

@@ -69,7 +69,7 @@ func (s *Syncer) announceArrivals(ctx context.Context, current *catalog.Catalog,
 		return 0, err
 	}
 	if err := s.waitForCopies(ctx, current.Version(), current.ShardNumbers()); err != nil {
-		return 0, fmt.Errorf("an earlier start needs every shard, and %w%.0w", err, errortype.ErrShardUnconfirmed)
+		return 0, errortype.Errorf(errortype.ErrShardUnconfirmed, "an earlier start needs every shard, and %w", err)
 	}
 	return current.Announcement().LastChangeEpoch, nil
 }

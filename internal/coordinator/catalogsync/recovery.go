@@ -56,7 +56,7 @@ func (a *Admin) CommitConfirmation(ctx context.Context, request peercall.Change[
 		return &emptypb.Empty{}, nil
 	}
 	if err := a.syncer.waitForCopies(ctx, checked.Version(), checked.ShardNumbers()); err != nil {
-		return nil, fmt.Errorf("a confirmation needs every shard, and %w%.0w", err, errortype.ErrShardUnconfirmed)
+		return nil, errortype.Errorf(errortype.ErrShardUnconfirmed, "a confirmation needs every shard, and %w", err)
 	}
 	_, err = a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		return current.PrepareConfirmation(catalog.Confirmation{IsNothingLost: options.IsNothingLost}, request.BaseVersion, a.syncer.readCurrentEpoch())

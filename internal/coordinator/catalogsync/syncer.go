@@ -108,7 +108,7 @@ func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion
 	changes, err := s.store.ReadChanges(request.Version, copyPageBytes)
 	// This follows the read, during which the version can rise.
 	if required := s.store.State().Catalog.FeatureVersion(); required > max(int(request.FeatureVersion), catalog.FirstFeatureVersion) {
-		return nil, fmt.Errorf("the catalog has feature version %d: upgrade every coordinator of the calling shard%.0w", required, errortype.ErrConflict)
+		return nil, errortype.Errorf(errortype.ErrConflict, "the catalog has feature version %d: upgrade every coordinator of the calling shard", required)
 	}
 	return changes, err
 }
@@ -196,9 +196,9 @@ func (s *Syncer) readCurrentEpoch() traffic.Epoch { return traffic.EpochAt(s.clo
 func convertCatalogError(err error) error {
 	switch {
 	case errors.Is(err, catalog.ErrConflict):
-		return fmt.Errorf("%w%.0w", err, errortype.ErrConflict)
+		return errortype.Errorf(errortype.ErrConflict, "%w", err)
 	case errors.Is(err, catalog.ErrUnknownEdge), errors.Is(err, catalog.ErrUnknownRegion):
-		return fmt.Errorf("%w%.0w", err, query.ErrNotFound)
+		return errortype.Errorf(query.ErrNotFound, "%w", err)
 	default:
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
@@ -31,7 +32,7 @@ func describeJoinToken(token catalog.JoinToken) api.JoinToken {
 // CreateJoinToken implements api.Admin.
 func (a *Admin) CreateJoinToken(ctx context.Context, token api.NewJoinToken) (api.CreatedJoinToken, error) {
 	if err := token.Validate(a.clock.ReadClock()); err != nil {
-		return api.CreatedJoinToken{}, fmt.Errorf("%w%.0w", err, query.ErrBadRequest)
+		return api.CreatedJoinToken{}, errortype.Errorf(query.ErrBadRequest, "%w", err)
 	}
 	// An earlier release would store the token without these.
 	if err := a.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil && (len(token.Labels) > 0 || token.Layer != "") {

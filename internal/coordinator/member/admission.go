@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -65,7 +64,7 @@ func (m *Member) checkCall(ctx context.Context) error {
 	for _, own := range [...][2]string{{clusterMetadataKey, m.ClusterID()}, {shardMetadataKey, strconv.Itoa(m.Shard)}} {
 		key, actual := own[0], own[1]
 		if expected := metadata.ValueFromIncomingContext(ctx, key); len(expected) > 0 && expected[0] != "" && actual != "" && expected[0] != actual {
-			return fmt.Errorf("coordinator %s has the %s %s, and the caller expects %s%.0w", m.Name, key, actual, expected[0], errortype.ErrPeerUnreachable)
+			return errortype.Errorf(errortype.ErrPeerUnreachable, "coordinator %s has the %s %s, and the caller expects %s", m.Name, key, actual, expected[0])
 		}
 	}
 	return m.admitSender(ctx)

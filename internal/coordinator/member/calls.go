@@ -15,7 +15,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/errortype"
-	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
@@ -98,7 +97,7 @@ func (m *Member) newReadTransport(number int, timeout time.Duration) peer.Transp
 			return slices.ContainsFunc(m.Store.State().Catalog.Shard(number).Members, m.MayBeReachable)
 		}
 		if !mayBeReachable() {
-			return fmt.Errorf("no coordinator of shard %d is reachable from %s%.0w", number, m.Name, errortype.ErrPeerUnreachable)
+			return errortype.Errorf(errortype.ErrPeerUnreachable, "no coordinator of shard %d is reachable from %s", number, m.Name)
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -121,7 +120,7 @@ func (m *Member) newReadTransport(number int, timeout time.Duration) peer.Transp
 func (m *Member) NewTransport(addresses ...string) peer.Transport {
 	return func(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
 		if m.Node.IsCopy() {
-			return fmt.Errorf("coordinator %s is a copy of shard %d, and calls no other coordinator%.0w", m.Name, m.Shard, errortype.ErrPeerUnreachable)
+			return errortype.Errorf(errortype.ErrPeerUnreachable, "coordinator %s is a copy of shard %d, and calls no other coordinator", m.Name, m.Shard)
 		}
 		ctx = metadata.AppendToOutgoingContext(ctx, clusterMetadataKey, m.ClusterID(), callerShardMetadataKey, strconv.Itoa(m.Shard))
 		if generation := m.Node.Generation(); generation > 0 {
@@ -134,7 +133,7 @@ func (m *Member) NewTransport(addresses ...string) peer.Transport {
 func (m *Member) newShardTransport(number int) peer.Transport {
 	return func(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
 		if number != m.Shard && ctx.Value(exclusionKey{}) != nil {
-			return fmt.Errorf("shard %d is excluded from this read%.0w", number, errortype.ErrPeerUnreachable)
+			return errortype.Errorf(errortype.ErrPeerUnreachable, "shard %d is excluded from this read", number)
 		}
 		if err := m.checkShardServed(number); err != nil {
 			return err
@@ -143,7 +142,7 @@ func (m *Member) newShardTransport(number int) peer.Transport {
 		if errors.Is(err, errortype.ErrPeerUnreachable) {
 			m.suspectShard(number)
 		}
-		if errors.Is(err, query.ErrUnavailable) {
+		if errors.Is(err, errortype.ErrUnavailable) {
 			return fmt.Errorf("shard %d is unavailable: %w", number, err)
 		}
 		return err

@@ -17,7 +17,7 @@ const FeatureVersionKey = "feature_version"
 // CheckShardFeatures returns nil once this shard may replicate the commands of the given feature version.
 func (m *Member) CheckShardFeatures(version int) error {
 	if m.Store.State().FeatureVersion < version {
-		return fmt.Errorf("this needs feature version %d: first upgrade every coordinator of shard %d%.0w", version, m.Shard, errortype.ErrConflict)
+		return errortype.Errorf(errortype.ErrConflict, "this needs feature version %d: first upgrade every coordinator of shard %d", version, m.Shard)
 	}
 	return nil
 }
@@ -25,7 +25,7 @@ func (m *Member) CheckShardFeatures(version int) error {
 // CheckClusterFeatures returns nil once the catalog may hold the changes of the given feature version.
 func (m *Member) CheckClusterFeatures(version int) error {
 	if m.Store.State().Catalog.FeatureVersion() < version {
-		return fmt.Errorf("this needs feature version %d: first upgrade every coordinator of every shard%.0w", version, errortype.ErrConflict)
+		return errortype.Errorf(errortype.ErrConflict, "this needs feature version %d: first upgrade every coordinator of every shard", version)
 	}
 	return nil
 }

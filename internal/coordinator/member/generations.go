@@ -56,11 +56,11 @@ func (m *Member) checkGenerations(ctx context.Context, callerShard int) error {
 		if callerShard != m.Shard {
 			m.Retire(err.Error())
 		}
-		return fmt.Errorf("coordinator %s: %s%.0w", m.Name, err.Error(), errortype.ErrPeerUnreachable)
+		return errortype.Errorf(errortype.ErrPeerUnreachable, "coordinator %s: %s", m.Name, err.Error())
 	}
 	if least := state.FindLeastGeneration(callerShard); readIncomingNumber(ctx, callerGenerationMetadataKey) < least {
 		if callerShard == m.Shard {
-			return fmt.Errorf("coordinator %s belongs to a later generation of shard %d%.0w", m.Name, m.Shard, errortype.ErrPeerUnreachable)
+			return errortype.Errorf(errortype.ErrPeerUnreachable, "coordinator %s belongs to a later generation of shard %d", m.Name, m.Shard)
 		}
 		return newSupersededError(callerShard, least)
 	}
@@ -169,12 +169,12 @@ func NewActivationClient(pool *peer.Pool, clusterID, address string, generation 
 func (m *Member) admitSender(ctx context.Context) error {
 	if expected := readIncomingValue(ctx, activationMetadataKey); expected != "" {
 		if actual := strconv.FormatUint(m.Node.Generation(), 10); expected != anyGeneration && expected != actual {
-			return fmt.Errorf("coordinator %s has generation %s, and the caller expects %s%.0w", m.Name, actual, expected, errortype.ErrPeerUnreachable)
+			return errortype.Errorf(errortype.ErrPeerUnreachable, "coordinator %s has generation %s, and the caller expects %s", m.Name, actual, expected)
 		}
 		return nil
 	}
 	if m.Node.IsCopy() {
-		return fmt.Errorf("coordinator %s is a copy of shard %d%.0w", m.Name, m.Shard, errortype.ErrPeerUnreachable)
+		return errortype.Errorf(errortype.ErrPeerUnreachable, "coordinator %s is a copy of shard %d", m.Name, m.Shard)
 	}
 	callerShard, err := strconv.Atoi(readIncomingValue(ctx, callerShardMetadataKey))
 	if err != nil {
@@ -194,7 +194,7 @@ func (m *Member) retireIfSuperseded(err error) error {
 	}
 	m.Retire(err.Error())
 	// A caller that passed the sentinel on would retire its own caller.
-	return fmt.Errorf("%s%.0w", err.Error(), errortype.ErrPeerUnreachable)
+	return errortype.Errorf(errortype.ErrPeerUnreachable, "%s", err.Error())
 }
 
 // FindLastContact returns the time, on the shard's clock, of the newest report from another shard that isSelected accepts.

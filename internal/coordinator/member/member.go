@@ -16,7 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
-	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -67,7 +67,7 @@ func (m *Member) awaitBarrier(ctx context.Context, maxRank uint64) (*store.State
 	return m.Store.State(), nil
 }
 
-// ProposeCommand returns the store's reason for refusing command, or an error that wraps query.ErrUnavailable.
+// ProposeCommand returns the store's reason for refusing command, or an error that wraps errortype.ErrUnavailable.
 func (m *Member) ProposeCommand(ctx context.Context, command []byte) error {
 	if version := m.Store.State().FeatureVersion; version < catalog.OldestServedFeatureVersion {
 		return store.NewUnservedError(fmt.Sprint("shard ", m.Shard), version)
@@ -78,7 +78,7 @@ func (m *Member) ProposeCommand(ctx context.Context, command []byte) error {
 func (m *Member) proposeAtAnyVersion(ctx context.Context, command []byte) error {
 	if names := m.Node.ListOlderMembers(); len(names) > 0 {
 		return fmt.Errorf("%w: coordinator %s is a restored copy of shard %d, and changes nothing while %s may work with the earlier data",
-			query.ErrUnavailable, m.Name, m.Shard, strings.Join(names, " and "))
+			errortype.ErrUnavailable, m.Name, m.Shard, strings.Join(names, " and "))
 	}
 	result, err := m.Node.Propose(ctx, command)
 	if err != nil {
@@ -90,9 +90,9 @@ func (m *Member) proposeAtAnyVersion(ctx context.Context, command []byte) error 
 // convertReplicaError tells a member without a leader from one that has a leader and is merely slow.
 func (m *Member) convertReplicaError(cause error) error {
 	if errors.Is(cause, replica.ErrNoQuorum) || m.Node.Status().Leader == "" {
-		return fmt.Errorf("%w: coordinator %s is in contact with no leader of shard %d", query.ErrNoQuorum, m.Name, m.Shard)
+		return fmt.Errorf("%w: coordinator %s is in contact with no leader of shard %d", errortype.ErrNoQuorum, m.Name, m.Shard)
 	}
-	return fmt.Errorf("%w: coordinator %s of shard %d: %w", query.ErrUnavailable, m.Name, m.Shard, cause)
+	return fmt.Errorf("%w: coordinator %s of shard %d: %w", errortype.ErrUnavailable, m.Name, m.Shard, cause)
 }
 
 // IsLeader reports whether this coordinator is the leader in the newest term that it has observed.

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/rivermark/sketchmon/internal/errortype"
-	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -99,7 +98,7 @@ func findHedgeDelay(method string, options []grpc.CallOption) time.Duration {
 }
 
 // NewTransport returns a transport whose result is the first reply from any of addresses, or
-// the first error that does not wrap query.ErrUnavailable. A call starts with the address that
+// the first error that does not wrap errortype.ErrUnavailable. A call starts with the address that
 // last replied to its method, and adds the next after each failure or hedge delay.
 func (p *Pool) NewTransport(addresses ...string) Transport {
 	type attempt struct {
@@ -126,7 +125,7 @@ func (p *Pool) NewTransport(addresses ...string) Transport {
 			select {
 			case <-hedge:
 			case last := <-finished:
-				if !errors.Is(last.err, query.ErrUnavailable) {
+				if !errors.Is(last.err, errortype.ErrUnavailable) {
 					p.recordReply(method, last.address)
 					shareFields(reply, last.reply)
 					return last.err

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/errortype"
 )
 
 const (
@@ -73,7 +73,7 @@ func (p *Pool) connect(address string) (*grpc.ClientConn, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connections == nil {
-		return nil, fmt.Errorf("%w: this coordinator is stopping", query.ErrUnavailable)
+		return nil, fmt.Errorf("%w: this coordinator is stopping", errortype.ErrUnavailable)
 	}
 	if connection, exists := p.connections[address]; exists {
 		return connection, nil

@@ -52,7 +52,7 @@ func (r *Router) checkBuilds(ctx context.Context, builds []geo.Build) error {
 	}
 	reference, shard, err := r.loadReferenceBuilds(ctx)
 	if err != nil {
-		return fmt.Errorf("compare the databases with those of the first shard's leader: %w%.0w", err, query.ErrUnavailable)
+		return errortype.Errorf(query.ErrUnavailable, "compare the databases with those of the first shard's leader: %w", err)
 	}
 	for _, build := range builds {
 		index := slices.IndexFunc(reference, func(other geo.Build) bool { return other.Field == build.Field })

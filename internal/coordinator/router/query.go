@@ -179,14 +179,14 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	// A region or an edge is refused if no shard can speak for it, as when its own shard is unreachable. A series keeps its other steps.
 	isSilent := func(shard coverage.Shard) bool { return shard.IsJoinable != nil && shard.Confirmation == nil }
 	if edgeEpochCount == 0 && scope != (aggregate.Scope{}) && request.Steps.EpochCount == 0 && slices.ContainsFunc(engine.EmptyShards, isSilent) {
-		return nil, fmt.Errorf("%q has no enrolled edge in %s, and a shard that such a host may have joined does not reply%.0w",
-			request.FormatRegions()+request.Edge+request.Subset().Labels, engine.FormatEpochs(), errortype.ErrPeerUnreachable)
+		return nil, errortype.Errorf(errortype.ErrPeerUnreachable, "%q has no enrolled edge in %s, and a shard that such a host may have joined does not reply",
+			request.FormatRegions()+request.Edge+request.Subset().Labels, engine.FormatEpochs())
 	}
 	answer, err := engine.Query(ctx, request)
 	hasEdges := func(shard query.Shard) bool { return len(shard.Roster().ListEdges(aggregate.Scope{})) > 0 }
 	if !slices.ContainsFunc(engine.Shards, hasEdges) && (err != nil || !answer.Partial) {
-		return nil, fmt.Errorf("%w: no edge was enrolled in %s; an edge's first epoch is the one after `sketchmon fleet add`%s%.0w",
-			query.ErrNotFound, engine.FormatEpochs(), describeOtherLayers(state.Catalog, request.Layer), query.ErrEmptyScope)
+		return nil, errortype.Errorf(query.ErrEmptyScope, "%w: no edge was enrolled in %s; an edge's first epoch is the one after `sketchmon fleet add`%s",
+			query.ErrNotFound, engine.FormatEpochs(), describeOtherLayers(state.Catalog, request.Layer))
 	}
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -33,8 +34,8 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 		Last:  r.epochs.FindFinishedEpoch(state),
 	}
 	if counted.First > counted.Last {
-		return nil, history.Extent{}, fmt.Errorf("%w: no edge was enrolled in any finished epoch%s%.0w",
-			query.ErrNotFound, describeOtherLayers(state.Catalog, request.Layer), query.ErrEmptyScope)
+		return nil, history.Extent{}, errortype.Errorf(query.ErrEmptyScope, "%w: no edge was enrolled in any finished epoch%s",
+			query.ErrNotFound, describeOtherLayers(state.Catalog, request.Layer))
 	}
 	prunedEpoch, err := r.findPrunedEpoch(state)
 	if err != nil {

@@ -6,12 +6,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // ErrDatabaseMismatch indicates coordinators whose databases of a derived field differ.
-var ErrDatabaseMismatch = fmt.Errorf("database mismatch%.0w", ErrUnavailable)
+var ErrDatabaseMismatch = errortype.ErrDatabaseMismatch
 
 // maxConditionCount is the fields of a table, and the two derived fields.
 const maxConditionCount = traffic.MaxFieldCount + 2

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -97,7 +98,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	parts := e.listParts(p.Scope)
 	scopeName := NameScope(p.Scope)
 	if facts := e.collectFacts(p, p.Scope); len(parts) == 0 && p.Scope != (aggregate.Scope{}) && !facts.IsRosterUnconfirmed() {
-		return nil, fmt.Errorf("%w: %s in %s%.0w", ErrBadRequest, describeEmptyScope(request), e.FormatEpochs(), ErrEmptyScope)
+		return nil, errortype.Errorf(ErrEmptyScope, "%w: %s in %s", ErrBadRequest, describeEmptyScope(request), e.FormatEpochs())
 	}
 
 	abridgesGaps := request.AbridgesGaps && countEdges(parts, p.Scope) > coverage.MaxUnabridgedEdgeCount

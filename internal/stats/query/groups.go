@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -18,7 +19,7 @@ type GroupSource interface {
 }
 
 // ErrLabelsChanged indicates labels that have become finer than the source that was chosen for them.
-var ErrLabelsChanged = fmt.Errorf("the labels have changed during the query; repeat it%.0w", ErrUnavailable)
+var ErrLabelsChanged = errortype.Errorf(ErrUnavailable, "the labels have changed during the query; repeat it")
 
 // ReadsTotalsTable is as in Request.
 func (r *ShardRequest) ReadsTotalsTable() bool { return r.IsTotal && r.Dimension == traffic.Interface }

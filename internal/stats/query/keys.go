@@ -7,11 +7,12 @@ import (
 	"strings"
 
 	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // ErrInvalidKey indicates text that is no key of the requested dimension. It wraps ErrBadRequest.
-var ErrInvalidKey = fmt.Errorf("%w", ErrBadRequest)
+var ErrInvalidKey = errortype.ErrInvalidKey
 
 // ErrUnknownCustomer indicates a name that is not in the customer map. This package returns it
 // together with ErrBadRequest.

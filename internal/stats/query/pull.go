@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -15,7 +16,7 @@ import (
 )
 
 // ErrPullLimited indicates a pull that a coordinator refuses, to keep the edges within their limits (HTTP 429).
-var ErrPullLimited = fmt.Errorf("too many pulls%.0w", ErrUnavailable)
+var ErrPullLimited = errortype.ErrPullLimited
 
 // Steps describes the series that a Request is one step of, so that one pull serves all its steps.
 type Steps struct {

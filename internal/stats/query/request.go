@@ -4,28 +4,24 @@ package query
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// The classes of error that a client can act on.
+// The classes of error that a query returns. Package errortype describes those that it defines.
 var (
-	// ErrBadRequest indicates invalid input (HTTP 400).
-	ErrBadRequest = errors.New("bad request")
-	// ErrNotFound indicates an epoch that is unfinished or past retention (HTTP 404).
-	ErrNotFound = errors.New("not found")
+	ErrBadRequest = errortype.ErrBadRequest
+	// ErrNotFound is also returned for an epoch that is unfinished or past retention.
+	ErrNotFound = errortype.ErrNotFound
 	// ErrEmptyScope accompanies one of those two if the scope had no edge at the requested time.
-	ErrEmptyScope = errors.New("the scope has no edges")
-	// ErrUnavailable indicates that another coordinator, or a later call, may succeed (HTTP 503).
-	// Each cause has an error of its own that wraps this one.
-	ErrUnavailable = errors.New("unavailable")
-	// ErrNoQuorum indicates a coordinator that is in contact with no majority of its shard.
-	ErrNoQuorum = fmt.Errorf("no quorum%.0w", ErrUnavailable)
+	ErrEmptyScope  = errors.New("the scope has no edges")
+	ErrUnavailable = errortype.ErrUnavailable
+	ErrNoQuorum    = errortype.ErrNoQuorum
 )
 
 // Limits of a Request.

@@ -4,10 +4,9 @@ import "github.com/rivermark/sketchmon/internal/traffic"
 
 // How long rows are stored, in epochs.
 const (
-	dayEpochCount = 8640
 	// FineRetention applies to tier 0, and Retention to the other tiers and the sections.
-	FineRetention traffic.Epoch = 2 * dayEpochCount
-	Retention     traffic.Epoch = 30 * dayEpochCount
+	FineRetention traffic.Epoch = 2 * traffic.EpochsPerDay
+	Retention     traffic.Epoch = 30 * traffic.EpochsPerDay
 )
 
 const (
