@@ -12,8 +12,9 @@ func TestScrapeParametersSelectTheKeys(t *testing.T) {
 	_, caller := startServer(t)
 	pattern := regexp.MustCompile(`sketchmon_key_packets_per_second\{bound="estimate",dimension="(.*)",key="(.*)",selection="(.*)"\}`)
 	for parameters, expected := range map[string]string{
-		"top=customer:0":              "watch customer acme",
-		"top=dst_port:2&top=region:1": "top dst_port 443, top dst_port 80, top region fra, watch customer acme",
+		"top=customer:0": "watch customer acme",
+		"top=customer:0&key=customer:absent&key=customer:acme":                      "named customer acme, watch customer acme",
+		"top=dst_port:2&top=region:1":                                               "top dst_port 443, top dst_port 80, top region fra, watch customer acme",
 		"top=customer:0&key=src_prefix:2001:db8::/48&key=edge:ams-1&key=edge:ams-1": "named edge ams-1, named src_prefix 2001:db8::/48, watch customer acme",
 	} {
 		_, body := caller.Call(t, http.MethodGet, "/metrics?"+parameters, "")

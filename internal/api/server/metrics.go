@@ -265,7 +265,8 @@ func writeResults(w gaugeWriter, description *prometheus.Desc, selection string,
 	isWritten := map[string]bool{}
 	for _, result := range answer.Results {
 		key := strings.ToValidUTF8(result.Key, "\uFFFD")
-		if isWritten[key] {
+		// Nothing has counted a customer that is not in the map, so its rate must not read as 0.
+		if isWritten[key] || result.IsUnknown {
 			continue
 		}
 		isWritten[key] = true
