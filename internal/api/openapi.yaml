@@ -1109,6 +1109,7 @@ components:
         edge: {type: string}
         reason: {$ref: "#/components/schemas/Reason"}
         epoch_count: {type: integer, description: "In a range, the epochs that have this gap."}
+        reasons: {type: object, additionalProperties: {type: integer}, description: "In a range, the epochs of each reason, if there are several. `reason` is then one of them."}
         lost_packets: {type: integer}
         lost_samples: {type: integer}
         excess_packets: {type: integer, description: "The most packets that a degraded edge counted and that were not on the wire."}

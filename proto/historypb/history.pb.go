@@ -1058,12 +1058,14 @@ type Gap struct {
 	// The same in bytes. Releases up to 2b44958 stored none.
 	LoadBytes          float64 `protobuf:"fixed64,9,opt,name=load_bytes,json=loadBytes,proto3" json:"load_bytes,omitempty"`
 	LoadByteEpochCount uint32  `protobuf:"varint,10,opt,name=load_byte_epoch_count,json=loadByteEpochCount,proto3" json:"load_byte_epoch_count,omitempty"`
-	// As in coverage.Gap. Releases up to 2b44958 stored neither.
+	// Only release 94e35a2e wrote these: the first reason that a summary stated, and the epochs with any, if others had no summary.
 	StatedReason     string `protobuf:"bytes,11,opt,name=stated_reason,json=statedReason,proto3" json:"stated_reason,omitempty"`
 	StatedEpochCount uint32 `protobuf:"varint,12,opt,name=stated_epoch_count,json=statedEpochCount,proto3" json:"stated_epoch_count,omitempty"`
-	ExcessPackets    uint64 `protobuf:"varint,15,opt,name=excess_packets,json=excessPackets,proto3" json:"excess_packets,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in coverage.Gap.
+	Reasons       string `protobuf:"bytes,13,opt,name=reasons,proto3" json:"reasons,omitempty"`
+	ExcessPackets uint64 `protobuf:"varint,15,opt,name=excess_packets,json=excessPackets,proto3" json:"excess_packets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gap) Reset() {
@@ -1178,6 +1180,13 @@ func (x *Gap) GetStatedEpochCount() uint32 {
 		return x.StatedEpochCount
 	}
 	return 0
+}
+
+func (x *Gap) GetReasons() string {
+	if x != nil {
+		return x.Reasons
+	}
+	return ""
 }
 
 func (x *Gap) GetExcessPackets() uint64 {
@@ -1298,7 +1307,7 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x06excess\x18\x0f \x01(\x01R\x06excess\";\n" +
 	"\tThreshold\x12\x18\n" +
 	"\apackets\x18\x01 \x01(\x01R\apackets\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x01R\x05bytes\"\xca\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x01R\x05bytes\"\xe4\x03\n" +
 	"\x03Gap\x12\x17\n" +
 	"\aedge_id\x18\x01 \x01(\rR\x06edgeId\x12\x12\n" +
 	"\x04edge\x18\x02 \x01(\tR\x04edge\x12\x16\n" +
@@ -1314,7 +1323,8 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x15load_byte_epoch_count\x18\n" +
 	" \x01(\rR\x12loadByteEpochCount\x12#\n" +
 	"\rstated_reason\x18\v \x01(\tR\fstatedReason\x12,\n" +
-	"\x12stated_epoch_count\x18\f \x01(\rR\x10statedEpochCount\x12%\n" +
+	"\x12stated_epoch_count\x18\f \x01(\rR\x10statedEpochCount\x12\x18\n" +
+	"\areasons\x18\r \x01(\tR\areasons\x12%\n" +
 	"\x0eexcess_packets\x18\x0f \x01(\x04R\rexcessPacketsB0Z.github.com/rivermark/sketchmon/proto/historypbb\x06proto3"
 
 var (

@@ -1157,6 +1157,7 @@ type GapRun struct {
 	EpochCount       int64                  `protobuf:"varint,5,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
 	ExcessPackets    uint64                 `protobuf:"varint,15,opt,name=excess_packets,json=excessPackets,proto3" json:"excess_packets,omitempty"`
 	UnsampledPackets uint64                 `protobuf:"varint,6,opt,name=unsampled_packets,json=unsampledPackets,proto3" json:"unsampled_packets,omitempty"`
+	Reasons          string                 `protobuf:"bytes,7,opt,name=reasons,proto3" json:"reasons,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1238,6 +1239,13 @@ func (x *GapRun) GetUnsampledPackets() uint64 {
 		return x.UnsampledPackets
 	}
 	return 0
+}
+
+func (x *GapRun) GetReasons() string {
+	if x != nil {
+		return x.Reasons
+	}
+	return ""
 }
 
 // ScopeRun is the interval.Scope of row_count consecutive rows.
@@ -1564,7 +1572,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\x05Tuple\x12\x12\n" +
 	"\x04high\x18\x01 \x03(\x04R\x04high\x12\x10\n" +
 	"\x03low\x18\x02 \x03(\x04R\x03low\x12\x17\n" +
-	"\ais_ipv6\x18\x03 \x03(\bR\x06isIpv6\"\xf1\x01\n" +
+	"\ais_ipv6\x18\x03 \x03(\bR\x06isIpv6\"\x8b\x02\n" +
 	"\x06GapRun\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\tR\x05edges\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
@@ -1573,7 +1581,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vepoch_count\x18\x05 \x01(\x03R\n" +
 	"epochCount\x12%\n" +
 	"\x0eexcess_packets\x18\x0f \x01(\x04R\rexcessPackets\x12+\n" +
-	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\"\xfa\x04\n" +
+	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\x12\x18\n" +
+	"\areasons\x18\a \x01(\tR\areasons\"\xfa\x04\n" +
 	"\bScopeRun\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +

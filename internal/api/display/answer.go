@@ -233,7 +233,9 @@ func (d *Document) addUncovered(periods query.Periods) {
 func (d *Document) addGaps(kind string, gaps []query.Gap, unlisted ...query.GapCount) {
 	gapsByReason := map[traffic.Reason][]query.Gap{}
 	for _, gap := range gaps {
-		gapsByReason[gap.Reason] = append(gapsByReason[gap.Reason], gap)
+		for reason, epochCount := range gap.CountReasons() {
+			gapsByReason[reason] = append(gapsByReason[reason], query.Gap{Edge: gap.Edge, EpochCount: epochCount})
+		}
 	}
 	for _, reason := range slices.Sorted(maps.Keys(gapsByReason)) {
 		var edges []string
@@ -249,10 +251,8 @@ func (d *Document) addGaps(kind string, gaps []query.Gap, unlisted ...query.GapC
 				edgeCount, maxEpochCount, options = edgeCount+count.EdgeCount, max(maxEpochCount, count.MaxEpochCount), "--expand missing --format json"
 			}
 		}
-		// An edge has one gap in a range, with the epochs of all its causes.
-		cause := chooseText(maxEpochCount > 1 && maxEpochCount < math.MaxInt, "first cause: ") + string(reason)
 		d.addLine("  %s %s%s (%s): %s%s", formatCount(edgeCount), kind,
-			chooseText(maxEpochCount < math.MaxInt, " in up to "+formatCount(maxEpochCount)+" of the epochs"), cause,
+			chooseText(maxEpochCount < math.MaxInt, " in up to "+formatCount(maxEpochCount)+" of the epochs"), reason,
 			strings.Join(listed, ", "), chooseText(len(listed) < edgeCount, ", ... ("+options+" lists all)"))
 	}
 }

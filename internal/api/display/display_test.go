@@ -103,7 +103,7 @@ func TestRangeSaysForHowLongEdgesAreMissing(t *testing.T) {
 			Missing: []query.Gap{{Edge: "a", Reason: traffic.ReasonPaused, EpochCount: 3}, {Edge: "b", Reason: traffic.ReasonPaused, EpochCount: 1}},
 		},
 	}, start))
-	for _, expected := range []string{"0 of 2 edges are covered in all 30 epochs. About 93%", "2 missing in up to 3 of the epochs (first cause: paused): a, b"} {
+	for _, expected := range []string{"0 of 2 edges are covered in all 30 epochs. About 93%", "2 missing in up to 3 of the epochs (paused): a, b"} {
 		if !strings.Contains(actual, expected) {
 			t.Errorf("table:\n%s\nexpected %q", actual, expected)
 		}
@@ -165,10 +165,10 @@ func TestPartialAnswerWithoutKeysHasACSVRow(t *testing.T) {
 func TestEachReasonHasItsOwnEpochCount(t *testing.T) {
 	document := new(Document)
 	document.addGaps("missing", []query.Gap{
-		{Edge: "a", Reason: traffic.ReasonPaused, EpochCount: 4}, {Edge: "b", Reason: traffic.ReasonPaused, EpochCount: 1},
+		{Edge: "a", Reason: traffic.ReasonPaused, EpochCount: 4}, {Edge: "b", Reason: traffic.ReasonPaused, EpochCount: 10, Reasons: "no_summary:9,paused:1"},
 		{Edge: "c", Reason: traffic.ReasonShardUnreachable},
 	})
-	const expected = "  2 missing in up to 4 of the epochs (first cause: paused): a, b\n  1 missing (shard_unreachable): c\n"
+	const expected = "  1 missing in up to 9 of the epochs (no_summary): b\n  2 missing in up to 4 of the epochs (paused): a, b\n  1 missing (shard_unreachable): c\n"
 	if actual := printDocuments(t, Table, document); actual != expected {
 		t.Errorf("table = %q, expected %q", actual, expected)
 	}

@@ -111,8 +111,7 @@ func (a amendment) applyTo(tally *coverage.Tally, direction traffic.Direction, s
 		return gap.EpochCount <= 0 || !expected.IDs.Contains(uint32(id))
 	})
 	for id, gap := range tally.Missing {
-		gap.EpochCount = min(gap.EpochCount, expected.CountEpochs(id))
-		tally.Missing[id] = gap
+		tally.Missing[id] = gap.LimitEpochs(expected.CountEpochs(id))
 	}
 	// The egress table of a roll-up may hold only some of its epochs.
 	if isEpoch {

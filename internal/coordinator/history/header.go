@@ -150,15 +150,14 @@ func encodeGaps(gaps coverage.GapSet) (encoded []*historypb.Gap) {
 	for _, id := range slices.Sorted(maps.Keys(gaps)) {
 		gap := gaps[id]
 		encoded = append(encoded, &historypb.Gap{
-			EdgeId:           uint32(id),
-			Edge:             gap.Edge,
-			Reason:           string(gap.Reason),
-			EpochCount:       uint32(gap.EpochCount),
-			LostPackets:      gap.LostPackets,
-			LostSamples:      gap.LostSamples,
-			ExcessPackets:    gap.ExcessPackets,
-			StatedReason:     string(gap.StatedReason),
-			StatedEpochCount: uint32(max(gap.StatedEpochCount, 0)),
+			EdgeId:        uint32(id),
+			Edge:          gap.Edge,
+			Reason:        string(gap.Reason),
+			EpochCount:    uint32(gap.EpochCount),
+			LostPackets:   gap.LostPackets,
+			LostSamples:   gap.LostSamples,
+			ExcessPackets: gap.ExcessPackets,
+			Reasons:       string(gap.Reasons),
 		})
 	}
 	return encoded
@@ -167,14 +166,25 @@ func encodeGaps(gaps coverage.GapSet) (encoded []*historypb.Gap) {
 func decodeGaps(gaps coverage.GapSet, encoded []*historypb.Gap) {
 	for _, gap := range encoded {
 		gaps[traffic.EdgeID(gap.GetEdgeId())] = coverage.Gap{
-			Edge:             gap.GetEdge(),
-			Reason:           traffic.Reason(gap.GetReason()),
-			EpochCount:       int(gap.GetEpochCount()),
-			LostPackets:      gap.GetLostPackets(),
-			LostSamples:      gap.GetLostSamples(),
-			ExcessPackets:    gap.GetExcessPackets(),
-			StatedReason:     traffic.Reason(gap.GetStatedReason()),
-			StatedEpochCount: int(gap.GetStatedEpochCount()),
+			Edge:          gap.GetEdge(),
+			Reason:        traffic.Reason(gap.GetReason()),
+			EpochCount:    int(gap.GetEpochCount()),
+			LostPackets:   gap.GetLostPackets(),
+			LostSamples:   gap.GetLostSamples(),
+			ExcessPackets: gap.GetExcessPackets(),
+			Reasons:       decodeReasons(gap),
 		}
 	}
+}
+
+// decodeReasons also reads a gap of release 94e35a2e.
+func decodeReasons(gap *historypb.Gap) coverage.ReasonCounts {
+	if gap.GetStatedReason() == "" {
+		return coverage.ReasonCounts(gap.GetReasons())
+	}
+	unstatedReason, statedCount := traffic.ReasonNoSummary, int(gap.GetStatedEpochCount())
+	if gap.GetReason() != gap.GetStatedReason() {
+		unstatedReason = traffic.Reason(gap.GetReason())
+	}
+	return coverage.FormatReasonCounts(map[traffic.Reason]int{traffic.Reason(gap.GetStatedReason()): statedCount, unstatedReason: int(gap.GetEpochCount()) - statedCount})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/feed"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -294,20 +295,21 @@ func TestGapThatLateSummariesLeaveHasItsOwnReason(t *testing.T) {
 		f.egressEpochs = append(f.egressEpochs, epoch)
 	}
 	f.advance(8 + retentionCount + 1)
-	expectReason := func(expected traffic.Reason) {
+	expectReason := func(expected traffic.Reason, absentCount int) {
 		t.Helper()
+		reasons := coverage.FormatReasonCounts(map[traffic.Reason]int{traffic.ReasonNoSummary: absentCount, traffic.ReasonDirectionNotCounted: 6 - absentCount})
 		// A ranking reads the minute, and a count its epochs.
 		for _, request := range []query.Request{{Limit: 1}, {Keys: []string{"none"}}} {
 			request.Dimension, request.Direction = traffic.Customer, traffic.Egress
-			if missing := f.requireAnswer(minute, request).Coverage.Missing; !slices.Equal(missing, []query.Gap{{Edge: "b", Reason: expected, EpochCount: 6}}) {
-				t.Errorf("%+v: the gaps are %+v, expected 6 epochs of edge b with the reason %s", request, missing, expected)
+			if missing := f.requireAnswer(minute, request).Coverage.Missing; !slices.Equal(missing, []query.Gap{{Edge: "b", Reason: expected, EpochCount: 6, Reasons: reasons}}) {
+				t.Errorf("%+v: the gaps are %+v, expected 6 epochs of edge b with the reason %s and %q", request, missing, expected, reasons)
 			}
 		}
 	}
-	for _, epoch := range f.withheld {
-		expectReason(traffic.ReasonNoSummary)
+	for index, epoch := range f.withheld {
+		expectReason(traffic.ReasonNoSummary, len(f.withheld)-index)
 		f.addLateSummary(epoch, 2)
 		f.updateLate(-1)
 	}
-	expectReason(traffic.ReasonDirectionNotCounted)
+	expectReason(traffic.ReasonDirectionNotCounted, 0)
 }

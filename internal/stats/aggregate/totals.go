@@ -182,7 +182,8 @@ func GroupTotals(view *View, roster *Roster, scope Scope, isRange bool) *Grouped
 		}
 		if gap, isMissing := missing[edge.Name]; isMissing && !view.Coverage.Covered.Contains(uint32(edge.ID)) {
 			tally.Covered.Add(uint32(edge.ID)) // Prove then takes the gap as it is.
-			tally.AddMissing(edge, gap.Reason, min(max(gap.EpochCount, 1), epochCount))
+			gap.EpochCount = max(gap.EpochCount, 1)
+			tally.Missing.Add(edge.ID, gap.LimitEpochs(epochCount))
 		}
 		if gap, isDegraded := degraded[edge.Name]; isDegraded {
 			tally.Degraded.Add(edge.ID, gap)
@@ -219,7 +220,9 @@ func GroupTotals(view *View, roster *Roster, scope Scope, isRange bool) *Grouped
 func indexGaps(gaps []coverage.Gap) map[string]coverage.Gap {
 	gapsByName := make(map[string]coverage.Gap, len(gaps))
 	for _, gap := range gaps {
-		gap.EpochCount += gapsByName[gap.Edge].EpochCount
+		if earlier, exists := gapsByName[gap.Edge]; exists {
+			gap.EpochCount, gap.Reasons = gap.EpochCount+earlier.EpochCount, ""
+		}
 		gapsByName[gap.Edge] = gap
 	}
 	return gapsByName

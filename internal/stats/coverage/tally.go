@@ -24,32 +24,34 @@ type Gap struct {
 	ExcessPackets uint64 `json:"excess_packets,omitempty"`
 	// EpochCount is the number of epochs with this gap, in a range of epochs.
 	EpochCount int `json:"epoch_count,omitempty"`
-	// In a GapSet, these are the results of findStated, if only some of the epochs have a stated reason.
-	StatedReason     traffic.Reason `json:"-"`
-	StatedEpochCount int            `json:"-"`
-}
-
-// findStated returns the first reason of g that a counted summary has given, and the number of
-// epochs with any such reason. A late summary cannot fill those.
-func (g Gap) findStated() (_ traffic.Reason, epochCount int) {
-	if g.StatedReason != "" || g.Reason == traffic.ReasonNoSummary || g.Reason == traffic.ReasonNotRecorded {
-		return g.StatedReason, g.StatedEpochCount
-	}
-	return g.Reason, g.EpochCount
+	// Reasons divides EpochCount if the gap has several reasons. Only traffic.ReasonLateEvidence can share epochs with another.
+	Reasons ReasonCounts `json:"reasons,omitempty"`
 }
 
 // add returns other, with the reason of g and the epochs and loss of both.
 func (g Gap) add(other Gap) Gap {
+	var counts map[traffic.Reason]int
+	if g.Reason != other.Reason || g.Reasons != "" || other.Reasons != "" {
+		counts = g.CountReasons()
+		for reason, count := range other.CountReasons() {
+			counts[reason] += count
+		}
+	}
 	// A conflict or an unverified clock has no bound, so counted loss must not hide it.
 	if g.Reason != traffic.ReasonCountedLoss {
 		other.Reason = g.Reason
 	}
-	other.EpochCount += g.EpochCount
 	other.LostPackets += g.LostPackets
 	other.LostSamples += g.LostSamples
 	other.UnsampledPackets += g.UnsampledPackets
 	other.ExcessPackets += g.ExcessPackets
-	return other
+	// A count of 0 stands for an unknown number of epochs.
+	isCounted := g.EpochCount != 0 && other.EpochCount != 0
+	if other.EpochCount += g.EpochCount; counts == nil || !isCounted {
+		other.Reasons = cmp.Or(other.Reasons, g.Reasons)
+		return other
+	}
+	return other.fitReasons(counts)
 }
 
 // GapSet holds one gap for each edge: its first reason, with its epochs and loss summed.
@@ -58,26 +60,18 @@ type GapSet map[traffic.EdgeID]Gap
 // Add includes a gap of the edge with the given ID in further epochs.
 func (s GapSet) Add(id traffic.EdgeID, gap Gap) {
 	if earlier, exists := s[id]; exists {
-		reason, epochCount := earlier.findStated()
-		addedReason, addedEpochCount := gap.findStated()
-		if gap = earlier.add(gap); epochCount+addedEpochCount != gap.EpochCount {
-			gap.StatedReason, gap.StatedEpochCount = cmp.Or(reason, addedReason), epochCount+addedEpochCount
-		}
+		gap = earlier.add(gap)
 	}
 	s[id] = gap
 }
 
 // SubtractLate removes epochCount epochs, for which late summaries have arrived, from the gap of the edge with the given ID.
 func (s GapSet) SubtractLate(id traffic.EdgeID, epochCount int) {
-	gap := s[id]
-	if gap.EpochCount -= epochCount; gap.EpochCount <= 0 {
+	if gap := s[id]; gap.EpochCount > epochCount {
+		s[id] = gap.LimitEpochs(gap.EpochCount - epochCount)
+	} else {
 		delete(s, id)
-		return
 	}
-	if gap.EpochCount <= gap.StatedEpochCount {
-		gap.Reason = gap.StatedReason
-	}
-	s[id] = gap
 }
 
 // listGaps returns the gaps by ascending ID. Only those of a range have an EpochCount.
@@ -85,9 +79,8 @@ func (s GapSet) listGaps(isRange bool) (gaps []Gap) {
 	gaps = slices.Grow(gaps, len(s))
 	for _, id := range slices.Sorted(maps.Keys(s)) {
 		gap := s[id]
-		gap.StatedReason, gap.StatedEpochCount = "", 0
 		if !isRange {
-			gap.EpochCount = 0
+			gap.EpochCount, gap.Reasons = 0, ""
 		}
 		gaps = append(gaps, gap)
 	}

@@ -24,7 +24,10 @@ func TestGapOfRangeNamesItsCause(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	view, err := source.ViewDirection(traffic.Ingress, aggregate.Scope{}, traffic.DstPort)
 	testkit.RequireNoError(t, err)
-	expected := []coverage.Gap{{Edge: "refusing", Reason: ReasonLimited, EpochCount: 2}, {Edge: "silent", Reason: traffic.ReasonNotRetained, EpochCount: 2}}
+	expected := []coverage.Gap{
+		{Edge: "refusing", Reason: ReasonLimited, EpochCount: 2, Reasons: "not_retained:1,pull_limited:1"},
+		{Edge: "silent", Reason: traffic.ReasonNotRetained, EpochCount: 2, Reasons: "no_summary:1,not_retained:1"},
+	}
 	if !slices.Equal(view.Coverage.Missing, expected) {
 		t.Errorf("the gaps are %+v, expected %+v", view.Coverage.Missing, expected)
 	}

@@ -334,6 +334,7 @@ func encodeGaps(gaps []Gap) (runs []*querypb.GapRun) {
 				UnsampledPackets: gap.UnsampledPackets,
 				ExcessPackets:    gap.ExcessPackets,
 				EpochCount:       int64(gap.EpochCount),
+				Reasons:          string(gap.Reasons),
 			})
 		}
 		run := runs[len(runs)-1]
@@ -355,6 +356,7 @@ func decodeGaps(runs []*querypb.GapRun) (gaps []Gap) {
 				UnsampledPackets: run.UnsampledPackets,
 				ExcessPackets:    run.ExcessPackets,
 				EpochCount:       int(run.EpochCount),
+				Reasons:          coverage.ReasonCounts(run.Reasons),
 			})
 		}
 	}

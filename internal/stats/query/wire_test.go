@@ -40,9 +40,6 @@ func TestMessagesSurviveUnchanged(t *testing.T) {
 		checkRoundTrip(t, &request)
 
 		gaps := rapid.Make[[]Gap]().Draw(t, "gaps")
-		for i := range gaps {
-			gaps[i].StatedReason, gaps[i].StatedEpochCount = "", 0 // Only a tally has them.
-		}
 		reply := ShardReply{
 			Revision:  1,
 			Total:     3,

@@ -212,7 +212,14 @@ function createFleetLink({ layer, region, edge, direction }, text) {
  * @param {ScopedAnswer} answer @param {string} kind @param {Schemas["Gap"][]} listed @param {Schemas["Coverage"]["unlisted_missing"]} unlisted
  */
 function listReasons(answer, kind, listed = [], unlisted = []) {
-  return [...Map.groupBy(listed, (gap) => gap.reason)].map(([reason, gaps]) => {
+  const parts = listed.flatMap(({ edge, reason, epoch_count, reasons }) =>
+    Object.entries(reasons ?? { [reason]: epoch_count }).map(([reason, epoch_count]) => ({
+      edge,
+      reason,
+      epoch_count,
+    })),
+  );
+  return [...Map.groupBy(parts, (gap) => gap.reason)].map(([reason, gaps]) => {
     const rest = unlisted.find((group) => group.reason === reason);
     const edgeCount = gaps.length + (rest?.edge_count ?? 0);
     const names = gaps.slice(0, MAX_LISTED_EDGE_COUNT).map((gap) => gap.edge);
@@ -225,13 +232,11 @@ function listReasons(answer, kind, listed = [], unlisted = []) {
       (largest, gap) => Math.max(largest, gap.epoch_count ?? Infinity),
       rest?.max_epoch_count ?? 0,
     );
-    // An edge has one gap in a range, with the epochs of all its causes.
-    const cause = (epochCount > 1 && epochCount < Infinity ? "first cause: " : "") + formatIdentifier(reason);
     const duration = epochCount < Infinity ? ` in up to ${formatCount(epochCount)} of the epochs` : "";
     return createElement(
       "p",
       {},
-      `${formatCount(edgeCount)} ${kind}${duration} (${cause}): ${names.join(", ")}`,
+      `${formatCount(edgeCount)} ${kind}${duration} (${formatIdentifier(reason)}): ${names.join(", ")}`,
       ...others,
     );
   });

@@ -156,7 +156,15 @@ export function createRegionPanel(route, { regions, region_count, partial_region
 /** @param {Route} route @param {Schemas["FleetView"]} fleet */
 export function createEdgePanel(route, { direction, edges, edge_sample_rate_budget, summary_bytes_limit }) {
   /** @param {Schemas["EdgeLoad"]} row */
-  const isMissing = ({ reason }) => ![undefined, "counted_loss", "clock_unverified", "delay_exceeded", "template_unconfirmed", "late_evidence"].includes(reason);
+  const isMissing = ({ reason }) =>
+    ![
+      undefined,
+      "counted_loss",
+      "clock_unverified",
+      "delay_exceeded",
+      "template_unconfirmed",
+      "late_evidence",
+    ].includes(reason);
   /** @type {Column<Schemas["EdgeLoad"]>[]} */
   const columns = [
     ...LOAD_COLUMNS.filter(([title]) => title !== "Sampling"),

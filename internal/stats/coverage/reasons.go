@@ -1,0 +1,88 @@
+package coverage
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// ReasonCounts is the epochs of each of several reasons, by ascending reason, as in "no_summary:360,paused:1".
+// It is a string so that a Gap is comparable. In JSON it is an object.
+type ReasonCounts string
+
+// FormatReasonCounts omits the counts that are not positive. The result is empty unless several remain.
+func FormatReasonCounts(counts map[traffic.Reason]int) ReasonCounts {
+	var items []string
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		if counts[reason] > 0 {
+			items = append(items, string(reason)+":"+strconv.Itoa(counts[reason]))
+		}
+	}
+	if len(items) < 2 {
+		return ""
+	}
+	return ReasonCounts(strings.Join(items, ","))
+}
+
+// parse omits a malformed item.
+func (r ReasonCounts) parse() map[traffic.Reason]int {
+	counts := map[traffic.Reason]int{}
+	for item := range strings.SplitSeq(string(r), ",") {
+		reason, text, _ := strings.Cut(item, ":")
+		if count, err := strconv.Atoi(text); err == nil {
+			counts[traffic.Reason(reason)] = count
+		}
+	}
+	return counts
+}
+
+// MarshalJSON implements json.Marshaler.
+func (r ReasonCounts) MarshalJSON() ([]byte, error) { return json.Marshal(r.parse()) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *ReasonCounts) UnmarshalJSON(data []byte) error {
+	var counts map[traffic.Reason]int
+	err := json.Unmarshal(data, &counts)
+	*r = FormatReasonCounts(counts)
+	return err
+}
+
+// CountReasons returns the epochs of each reason of g.
+func (g Gap) CountReasons() map[traffic.Reason]int {
+	if g.Reasons == "" {
+		return map[traffic.Reason]int{g.Reason: g.EpochCount}
+	}
+	return g.Reasons.parse()
+}
+
+// fitReasons returns g with counts as its reasons, after it has removed their surplus over g.EpochCount. A late summary
+// or a corrected date removes epochs that had no summary, so those go first. A reason without epochs gives way to the most frequent one.
+func (g Gap) fitReasons(counts map[traffic.Reason]int) Gap {
+	maps.DeleteFunc(counts, func(_ traffic.Reason, count int) bool { return count <= 0 })
+	surplus := -g.EpochCount
+	for _, count := range counts {
+		surplus += count
+	}
+	reasons := slices.Sorted(maps.Keys(counts))
+	for _, reason := range slices.Concat([]traffic.Reason{traffic.ReasonNoSummary, traffic.ReasonNotRecorded}, reasons) {
+		removedCount := min(max(surplus, 0), counts[reason])
+		counts[reason], surplus = counts[reason]-removedCount, surplus-removedCount
+	}
+	if g.Reasons = FormatReasonCounts(counts); counts[g.Reason] == 0 && g.EpochCount > 0 && len(reasons) > 0 {
+		g.Reason = slices.MaxFunc(reasons, func(a, b traffic.Reason) int { return cmp.Compare(counts[a], counts[b]) })
+	}
+	return g
+}
+
+// LimitEpochs returns g with at most epochCount epochs.
+func (g Gap) LimitEpochs(epochCount int) Gap {
+	if g.EpochCount = min(g.EpochCount, epochCount); g.Reasons == "" {
+		return g
+	}
+	return g.fitReasons(g.Reasons.parse())
+}
