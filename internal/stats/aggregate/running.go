@@ -73,12 +73,8 @@ func (a *Aggregate) updateCache(cache *viewCache, id viewID, revision uint64, ne
 // prepareGrowth makes running sums that are about to be full grow once, to the size that the awaited
 // edges will need too. summedCount tables are in the sums already. The caller holds c.mutex.
 func (c *viewCache) prepareGrowth(summedCount int) {
-	const (
-		// Fewer tables say little about the others.
-		minSharePercent = 5
-		// Outside a flood, the distinct keys grow with at least about this power of the edges.
-		growthExponent = 0.7
-	)
+	// Fewer tables say little about the others.
+	const minSharePercent = 5
 	tables, edgeCount, running := c.sources.tables, len(c.sources.tables)+len(c.sources.awaited), c.running
 	added := tables[summedCount:]
 	if 100*len(tables) < minSharePercent*edgeCount || len(running.entries)+countEntries(added) <= cap(running.entries) {
@@ -87,7 +83,8 @@ func (c *viewCache) prepareGrowth(summedCount int) {
 	if slices.ContainsFunc(added, func(table *summary.Table) bool { return table.Header.Budget.IsFlood }) {
 		running.expectedCount = max(running.expectedCount, guessKeyCount(tables)*edgeCount/len(tables))
 	} else if 100*summedCount >= minSharePercent*edgeCount && summedCount > 0 {
-		running.grownCount = int(float64(len(running.entries)) * math.Pow(float64(edgeCount)/float64(summedCount), growthExponent))
+		// The distinct keys grow at least with about the square root of the edges, and growTable adds a third. See journal/leader-memory.md.
+		running.grownCount = int(0.75 * float64(len(running.entries)) * math.Sqrt(float64(edgeCount)/float64(summedCount)))
 	}
 }
 
