@@ -1,13 +1,13 @@
 #!/bin/bash
 # Runs the benchmark, and prints the CPU, the peak memory and the context switches of each of the shard's three members, and the sums.
 # With SPOOL_DIRECTORY, such as /dev/shm, the edges' spools are there and not on the coordinators' disk.
-# CPU is the mean of six epochs, which include one roll-up of a minute. It needs Linux and pgrep.
+# CPU is the mean of the six epochs after WARMUP_EPOCHS (default 2; relays need 3), which include one roll-up of a minute. It needs Linux and pgrep.
 #
 #   bench/members/run.sh BINARY EDGES [BENCH_FLAG...]
 set -euo pipefail
 binary=$1 edge_count=$2
 shift 2
-warmup_count=2 epoch_count=6
+warmup_count=${WARMUP_EPOCHS:-2} epoch_count=6
 directory=$(mktemp -d)
 TMPDIR=$directory "$binary" bench --edges "$edge_count" --warmup $warmup_count --epochs $((epoch_count + 1)) --interval-epochs 0 "$@" >"$directory/figures.txt" &
 bench_pid=$!
@@ -45,5 +45,5 @@ for pid in "${pids[@]}"; do
 	echo "member_cpu_ms $cpu_ms member_peak_mib $peak_mib member_switches $((($(count_switches "$pid") - start_switches[$pid]) / epoch_count))"
 done
 wait $bench_pid
-grep -E '^(missing_edges_max|freshness_seconds)' "$directory/figures.txt"
+grep -E '^(missing_edges_max|freshness_seconds|wire_bytes_mean|sampled_packets_mean)' "$directory/figures.txt"
 echo "total_cpu_ms $total_ms total_peak_mib $total_mib"
