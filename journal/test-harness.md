@@ -121,7 +121,7 @@ About 200 of them ran coordinators on sockets, with a clock that only the test m
 
 Pipes have no addresses, which failed every anonymous read and one test that tells its proxies apart. `TestLeaderThatEdgesCannotReachGivesWay` stepped the clock by an epoch every 2 s, and had passed after 34 s, probably by a lucky phase. In lockstep the leader was never on time for a transfer. Its clock now runs, and it takes under 1 s.
 
-I expected a large saving of CPU, and measured none: each test starts a process, and the package takes about 175 core-seconds. The gain is that load can no longer cause a timeout or an election.
+Each test now starts a process, and together they take about 175 core-seconds. I did not measure their CPU before. The gain is that load can no longer cause a timeout or an election.
 
 ## Two tiers
 
