@@ -1,141 +1,129 @@
 package rowstore
 
 import (
-	"bytes"
-	"errors"
+	"encoding/binary"
 	"fmt"
-	"io"
-	"math"
+	"iter"
 	"slices"
 
-	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/encoding"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-const (
-	// minParquetRowCount is the size from which a chunk is a Parquet file. The footer of a smaller one would be over a fifth of it.
-	minParquetRowCount = 1 << 10
-	// pageBufferBytes holds any column of a chunk in one page. The writer allocates it for each column.
-	pageBufferBytes = 9 * maxChunkRowCount
-)
+// maxBlockRowCount trades the bytes of each column's bins against the rows that a query of one customer decodes.
+// journal/row-scans.md has the figures.
+const maxBlockRowCount = 1 << 10
 
-// isParquet reports whether the chunk with rowCount rows is a Parquet file, and not a frame.
-func isParquet(rowCount int) bool { return rowCount >= minParquetRowCount }
-
-// encodeChunk returns the stored form of rows. A Parquet file has one row group, and omits the columns that are all 0.
-func encodeChunk(rows samplerow.Frame) ([]byte, error) {
-	if !isParquet(rows.Len()) {
-		return samplerow.RowLayout.Encode(rows), nil
-	}
-	nodes := parquet.Group{}
-	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.PageBufferSize(pageBufferBytes), parquet.DataPageStatistics(false), parquet.WriteBufferSize(0)}
-	for column, values := range rows {
-		if highest := slices.Max(values); highest > 0 {
-			name, node := samplerow.RowColumnNames[column], parquet.Uint(64)
-			if highest <= math.MaxUint32 {
-				node = parquet.Uint(32)
-			}
-			nodes[name] = parquet.Encoded(node, chooseEncoding(values))
-			options = append(options, parquet.SkipPageBounds(name))
+// divideRows yields the fewest ranges of at most maxCount rows. They have about equal lengths, so that the last is not small.
+func divideRows(rowCount, maxCount int) iter.Seq2[int, int] {
+	return func(yield func(first, end int) bool) {
+		partCount := (rowCount + maxCount - 1) / maxCount
+		for part := 0; part < partCount && yield(part*rowCount/partCount, (part+1)*rowCount/partCount); part++ {
 		}
 	}
-	schema := parquet.NewSchema("rows", nodes)
-	var file bytes.Buffer
-	writer := parquet.NewWriter(&file, append(options, schema)...)
-	converted := make([]parquet.Value, rows.Len())
-	for position, field := range schema.Fields() {
-		is32Bits := field.Type().Kind() == parquet.Int32
-		for index, value := range rows[slices.Index(samplerow.RowColumnNames, field.Name())] {
-			if converted[index] = parquet.Int64Value(int64(value)); is32Bits {
-				converted[index] = parquet.Int32Value(int32(value))
+}
+
+// encodeChunk returns the stored form of rows, which are sorted by customer. Each block of them is decoded alone.
+func encodeChunk(rows samplerow.Frame) (chunk []byte) {
+	var block, encoded []byte
+	for first, end := range divideRows(rows.Len(), maxBlockRowCount) {
+		block = block[:0]
+		for column, values := range rows {
+			if values = values[first:end]; slices.Max(values) > 0 {
+				encoded = appendColumn(encoded[:0], values)
+				block = protowire.AppendBytes(binary.AppendUvarint(block, samplerow.RowLayout[column]), encoded)
 			}
 		}
-		if _, err := writer.ColumnWriters()[position].WriteRowValues(converted); err != nil {
-			return nil, fmt.Errorf("write column %s: %w", field.Name(), err)
+		customers := rows[samplerow.RowCustomer]
+		chunk = binary.AppendUvarint(binary.AppendUvarint(chunk, customers[first]), customers[end-1])
+		chunk = protowire.AppendBytes(binary.AppendUvarint(chunk, uint64(end-first)), block)
+	}
+	return chunk
+}
+
+// columnsByID has the index of each ID of samplerow.RowLayout, or -1.
+var columnsByID = func() []int {
+	columns := make([]int, slices.Max(samplerow.RowLayout)+1)
+	for id := range columns {
+		columns[id] = slices.Index(samplerow.RowLayout, uint64(id))
+	}
+	return columns
+}()
+
+// blockReader decodes the columns of one block at a time, each when it is first read. It reuses its memory.
+type blockReader struct {
+	// rows has the columns that isRead lists. All have the length of the block.
+	rows   samplerow.Frame
+	isRead []bool
+	// encoded is nil for a column that is all 0.
+	encoded [][]byte
+	decoder columnDecoder
+}
+
+func newBlockReader() *blockReader {
+	r := &blockReader{rows: samplerow.RowLayout.NewFrame(), isRead: make([]bool, len(samplerow.RowLayout)), encoded: make([][]byte, len(samplerow.RowLayout))}
+	for column := range r.rows {
+		r.rows[column] = make([]uint64, maxBlockRowCount)
+	}
+	return r
+}
+
+// visitBlocks opens each block of chunk that may have a row of customers, and calls visit. chunk has rowCount rows.
+func (r *blockReader) visitBlocks(chunk []byte, rowCount int, customers traffic.ValueRange, visit func() error) error {
+	for len(chunk) > 0 {
+		header := &r.decoder
+		header.data, header.isMalformed = chunk, false
+		firstCustomer, lastCustomer, blockRowCount := header.readNumber(1<<32-1), header.readNumber(1<<32-1), int(header.readNumber(maxBlockRowCount))
+		block := header.readBytes()
+		if chunk, rowCount = header.data, rowCount-blockRowCount; header.isMalformed {
+			return errMalformedChunk
 		}
-	}
-	err := writer.Close()
-	return file.Bytes(), err
-}
-
-func chooseEncoding(values []uint64) encoding.Encoding {
-	if slices.IsSorted(values) {
-		return &parquet.DeltaBinaryPacked
-	}
-	return &parquet.ByteStreamSplit
-}
-
-// chunkReader decodes the columns of one chunk at a time, each when it is first read. It reuses its memory.
-type chunkReader struct {
-	// rows has the columns that isRead lists.
-	rows     samplerow.Frame
-	isRead   []bool
-	rowCount int
-	// file is nil unless the chunk is a Parquet file.
-	file *parquet.File
-}
-
-func (r *chunkReader) open(value []byte, rowCount int) (err error) {
-	r.rowCount, r.file = rowCount, nil
-	if !isParquet(rowCount) {
-		if r.rows, err = samplerow.RowLayout.Decode(value, rowCount); err == nil && r.rows.Len() != rowCount {
-			err = fmt.Errorf("the chunk has %d rows, expected %d", r.rows.Len(), rowCount)
-		}
-		return err
-	}
-	if r.rows == nil {
-		r.rows = samplerow.RowLayout.NewFrame()
-	}
-	r.isRead = append(r.isRead[:0], make([]bool, len(r.rows))...)
-	r.file, err = parquet.OpenFile(bytes.NewReader(value), int64(len(value)), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
-	if err == nil && (len(r.file.RowGroups()) != 1 || r.file.NumRows() != int64(rowCount)) {
-		err = fmt.Errorf("the chunk has %d rows in %d row groups, expected %d in one", r.file.NumRows(), len(r.file.RowGroups()), rowCount)
-	}
-	return err
-}
-
-// readColumns decodes the given columns of r.rows.
-func (r *chunkReader) readColumns(columns ...int) error {
-	for _, column := range columns {
-		if r.file == nil || r.isRead[column] {
+		if firstCustomer > customers.Last.Low || lastCustomer < customers.First.Low {
 			continue
 		}
-		r.isRead[column] = true
-		r.rows[column] = slices.Grow(r.rows[column][:0], r.rowCount)[:r.rowCount]
-		stored := r.file.Root().Column(samplerow.RowColumnNames[column])
-		if stored == nil {
-			clear(r.rows[column])
-		} else if err := readPages(r.file.RowGroups()[0].ColumnChunks()[stored.Index()].Pages(), r.rows[column]); err != nil {
-			return fmt.Errorf("read column %s: %w", stored.Name(), err)
+		if err := r.openBlock(block, blockRowCount); err != nil {
+			return err
 		}
+		if err := visit(); err != nil {
+			return err
+		}
+	}
+	if rowCount != 0 {
+		return fmt.Errorf("%w: its marker states %d more rows", errMalformedChunk, rowCount)
 	}
 	return nil
 }
 
-// readPages fills values from pages, and closes those.
-func readPages(pages parquet.Pages, values []uint64) (err error) {
-	defer func() { err = errors.Join(err, pages.Close()) }()
-	for len(values) > 0 {
-		page, err := pages.ReadPage()
-		if err != nil {
-			return err
+func (r *blockReader) openBlock(block []byte, rowCount int) error {
+	clear(r.isRead)
+	clear(r.encoded)
+	for column := range r.rows {
+		r.rows[column] = r.rows[column][:rowCount]
+	}
+	for r.decoder.data = block; len(r.decoder.data) > 0; {
+		if id, encoded := r.decoder.readNumber(1<<64-1), r.decoder.readBytes(); id < uint64(len(columnsByID)) && columnsByID[id] >= 0 {
+			r.encoded[columnsByID[id]] = encoded
 		}
-		count := int(page.NumValues())
-		if count > len(values) || page.Dictionary() != nil {
-			parquet.Release(page)
-			return io.ErrUnexpectedEOF
+	}
+	if r.decoder.isMalformed {
+		return errMalformedChunk
+	}
+	return nil
+}
+
+// readColumns decodes the given columns of r.rows.
+func (r *blockReader) readColumns(columns ...int) error {
+	for _, column := range columns {
+		if r.isRead[column] {
+			continue
 		}
-		if data := page.Data(); data.Kind() == encoding.Int32 {
-			for index, value := range data.Uint32() {
-				values[index] = uint64(value)
-			}
-		} else {
-			copy(values, data.Uint64())
+		if r.isRead[column] = true; r.encoded[column] == nil {
+			clear(r.rows[column])
+		} else if err := r.decoder.decodeColumn(r.rows[column], r.encoded[column]); err != nil {
+			return fmt.Errorf("column %d: %w", samplerow.RowLayout[column], err)
 		}
-		parquet.Release(page)
-		values = values[count:]
 	}
 	return nil
 }

@@ -1,19 +1,14 @@
-//go:build unix
-
 package rowstore
 
 import (
 	"flag"
-	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
-	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"github.com/rivermark/sketchmon/internal/lab/workload"
@@ -28,7 +23,6 @@ import (
 var (
 	scenario     = flag.String("scenario", "", "run TestFleetGoals and BenchmarkCount on 4,000 edges of this scenario")
 	summaryBytes = flag.Float64("summary-bytes", 5e6, "the scenario's summaries in an epoch")
-	minuteCount  = flag.Int("minutes", 1440, "minutes that BenchmarkCount stores")
 )
 
 // fleet plans and draws the rows of a workload, as a leader and its edges do.
@@ -182,74 +176,4 @@ func TestFleetGoals(t *testing.T) {
 			name, 100*sorted[len(sorted)/2], 100*sorted[len(sorted)*95/100], 100*float64(sort.SearchFloat64s(sorted, 0.15))/float64(len(sorted)))
 	}
 	held.check(t)
-}
-
-func readCPUSeconds() float64 {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
-	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
-}
-
-// BenchmarkCount repeats two minutes of a fleet on a disk, with the options of a replica, and ranks three fields over all of them.
-func BenchmarkCount(b *testing.B) {
-	f := newFleet(b)
-	f.close()
-	options := &pebble.Options{FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, MemTableSize: 64 << 20, Logger: quietLogger{pebble.DefaultLogger}}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.5}
-	}
-	var err error
-	f.db, err = pebble.Open(b.TempDir(), options)
-	testkit.RequireNoError(b, err)
-	defer f.close()
-	var segments [3]*rowpb.Segment
-	for index := range segments {
-		segments[index], _ = f.drawMinute()
-	}
-	for index := range *minuteCount {
-		segment := segments[1+index%2]
-		segment.Minute = int64(firstMinute) + int64(index*samplerow.MinuteEpochCount)
-		testkit.RequireNoError(b, f.apply(&rowpb.Command{Segments: []*rowpb.Segment{segment}}))
-	}
-	testkit.RequireNoError(b, f.db.Flush())
-	b.Run("one provider's links/src_prefix", func(b *testing.B) { f.benchmarkProvider(b) })
-	edgeCount, attackFields := len(f.workload.Edges), newDimension(traffic.Protocol, traffic.SrcPort, traffic.DstAddr)
-	for _, each := range []struct {
-		name      string
-		query     Query
-		edgeCount int
-	}{
-		{"fleet", Query{Dimension: attackFields}, edgeCount},
-		{"fleet", Query{Dimension: newDimension(traffic.Customer, traffic.Protocol, traffic.DstPort)}, edgeCount},
-		{"fleet", Query{Dimension: newDimension(traffic.SrcPrefix, traffic.Protocol, traffic.SrcPort)}, edgeCount},
-		{"median customer", Query{Dimension: attackFields, Filter: filterCustomer(f.findCustomer(len(f.demand.Loads) / 2).Customer)}, edgeCount},
-		{"tenth customer", Query{Dimension: attackFields, Filter: filterCustomer(f.findCustomer(9).Customer)}, edgeCount},
-		{"one edge", Query{Dimension: attackFields}, 1},
-	} {
-		b.Run(fmt.Sprint(each.name, "/", each.query.Dimension), func(b *testing.B) {
-			start := readCPUSeconds()
-			defer func() { b.ReportMetric((readCPUSeconds()-start)/float64(b.N), "cpu-s/op") }()
-			for b.Loop() {
-				_, count := f.count(newScope(firstMinute, firstMinute+traffic.Epoch(*minuteCount*samplerow.MinuteEpochCount)-1, each.edgeCount, each.query), each.query)
-				count.NarrowRows(count.Table.Rank(aggregate.Selection{}, traffic.Packets, 10, 0).Rows, each.query.Dimension, traffic.Packets)
-				b.ReportMetric(float64(count.Tier), "tier")
-				b.ReportMetric(float64(count.Table.Entries.Count()), "keys")
-			}
-		})
-	}
-}
-
-// benchmarkProvider ranks the prefixes of every tenth edge, as a filter on a label of interfaces does. It also estimates their total.
-func (f *fleet) benchmarkProvider(b *testing.B) {
-	q := Query{Dimension: traffic.SrcPrefix}
-	scope := newScope(firstMinute, firstMinute+traffic.Epoch(*minuteCount*samplerow.MinuteEpochCount)-1, len(f.workload.Edges), q)
-	scope.Members = slices.DeleteFunc(scope.Members, func(member Member) bool { return member.ID%10 != 0 })
-	scope.Selector, scope.ExcludesInterfaces, scope.SkipsSections = aggregate.NewSelector(aggregate.Subset{}), true, true
-	start := readCPUSeconds()
-	for b.Loop() {
-		_, count := f.count(scope, q)
-		b.ReportMetric(float64(count.Tier), "tier")
-	}
-	b.ReportMetric((readCPUSeconds()-start)/float64(b.N), "cpu-s/op")
 }

@@ -85,7 +85,7 @@ func (s *Selection) readMinuteLoads(ctx context.Context, minute traffic.Epoch, g
 	}
 	loads, cost := map[traffic.EdgeID]*minuteLoads{}, minuteCost
 	err = scanMarkers(s.db, s.scope.Direction, minute, minute+samplerow.MinuteEpochCount, func(id segmentID, marker *rowpb.Marker) error {
-		var edges [samplerow.MinuteEpochCount]*roaring.Bitmap
+		var edges epochEdges
 		for _, group := range marker.GetGroups() {
 			stored, err := decodeEdges(group)
 			if err != nil {

@@ -46,7 +46,7 @@ func (f *fixture) drawExactBlock(epoch traffic.Epoch, samples []traffic.Sample, 
 	return samplerow.Draw(population, exactPlan, &samplerow.Table{}, f.random)
 }
 
-// TestCountsMatchNaiveSums has chunks of both formats, two segments in each minute, and scopes that cut minutes and pages.
+// TestCountsMatchNaiveSums has chunks of one block and of several, two segments in each minute, and scopes that cut minutes and pages.
 func TestCountsMatchNaiveSums(t *testing.T) {
 	const edgeCount, epochCount = 300, 12
 	f := newFixture(t, 1)

@@ -20,14 +20,20 @@ type chunkReference struct {
 
 func (c chunkReference) describe() *rowpb.Chunk { return c.segment.chunks[c.index] }
 
-// listChunks returns the chunks of tier and of the coarser ones that may have a row which filter selects.
-func (s *Selection) listChunks(filter traffic.Filter, tier int) (chunks []chunkReference) {
+// encloseCustomers returns the customers that a row which filter selects can have.
+func encloseCustomers(filter traffic.Filter) traffic.ValueRange {
 	customers := traffic.NewValueRange(0, traffic.MaxCustomerID)
 	for _, condition := range filter {
 		if condition.Field.ID == traffic.Customer {
 			customers = traffic.NewValueRange(max(customers.First.Low, condition.Values.First.Low), min(customers.Last.Low, condition.Values.Last.Low))
 		}
 	}
+	return customers
+}
+
+// listChunks returns the chunks of tier and of the coarser ones that may have a row which filter selects.
+func (s *Selection) listChunks(filter traffic.Filter, tier int) (chunks []chunkReference) {
+	customers := encloseCustomers(filter)
 	for position := range s.segments {
 		segment := &s.segments[position]
 		for index, chunk := range segment.chunks {
@@ -39,7 +45,7 @@ func (s *Selection) listChunks(filter traffic.Filter, tier int) (chunks []chunkR
 	return chunks
 }
 
-// Batch is the selected rows of one chunk. It is valid only during a call of a Visitor.
+// Batch is the selected rows of one block. It is valid only during a call of a Visitor.
 type Batch struct {
 	Minute traffic.Epoch
 	// Rows has the requested columns and those of the weight. Indexes lists the selected rows.
@@ -70,44 +76,82 @@ func (s *Selection) Scan(ctx context.Context, filter traffic.Filter, tier int, c
 		filter[0], filter[index] = filter[index], filter[0]
 	}
 	columns = slices.Concat(columns, weightColumns)
+	// A worker takes neighboring chunks, which its iterators reach without a search.
+	const maxTaskLength, minTaskCount = 64, 16
+	taskLength := min(len(chunks)/(minTaskCount*workerCount)+1, maxTaskLength)
 	var nextIndex atomic.Int64
 	errs := make([]error, min(workerCount, len(chunks)))
 	if len(errs) == 0 {
 		return ctx.Err()
 	}
 	parallel.Run(len(errs), func(worker int) {
-		var reader chunkReader
-		var batch Batch
-		visit := newVisitor(worker)
-		for index := int(nextIndex.Add(1)) - 1; index < len(chunks); index = int(nextIndex.Add(1)) - 1 {
-			chunk := chunks[index]
-			err := visitValue(s.db, chunk.segment.id.encodePartKey(selectChunkKind(chunk.describe()), chunk.index), func(value []byte) (err error) {
-				if err = reader.open(value, int(chunk.describe().GetRowCount())); err == nil {
-					batch.Indexes, err = selectRows(&reader, filter, chunk.segment, batch.Indexes[:0])
-				}
-				if err == nil && len(batch.Indexes) > 0 {
-					err = reader.readColumns(columns...)
-				}
-				return err
-			})
-			if errs[worker] = cmp.Or(err, ctx.Err()); errs[worker] != nil {
-				nextIndex.Store(int64(len(chunks)))
-				return
+		scanner := chunkScanner{parts: partReader{db: s.db}, blocks: newBlockReader(), filter: filter, tier: tier, columns: columns, visit: newVisitor(worker)}
+		for errs[worker] == nil {
+			first := int(nextIndex.Add(int64(taskLength))) - taskLength
+			if first >= len(chunks) {
+				break
 			}
-			if len(batch.Indexes) > 0 {
-				batch.Minute, batch.Rows, batch.Tier = chunk.segment.id.minute, reader.rows, max(tier, chunk.segment.minTier)
-				visit(&batch)
-			}
+			errs[worker] = cmp.Or(ctx.Err(), scanner.scanChunks(chunks[first:min(first+taskLength, len(chunks))]))
 		}
+		// The other workers stop too.
+		nextIndex.Store(int64(len(chunks)))
+		errs[worker] = cmp.Or(errs[worker], scanner.parts.close())
 	})
 	return cmp.Or(errs...)
 }
 
-// selectRows appends to indexes the rows of reader's chunk that filter selects and segment counts.
-func selectRows(reader *chunkReader, filter traffic.Filter, segment *selectedSegment, indexes []int32) ([]int32, error) {
-	for index := range int32(reader.rowCount) {
-		indexes = append(indexes, index)
+// chunkScanner is one worker of Scan, whose parameters it has.
+type chunkScanner struct {
+	parts   partReader
+	blocks  *blockReader
+	filter  traffic.Filter
+	tier    int
+	columns []int
+	visit   Visitor
+	batch   Batch
+	edges   edgeFilter
+}
+
+func (s *chunkScanner) scanChunks(chunks []chunkReference) error {
+	customers := encloseCustomers(s.filter)
+	for _, chunk := range chunks {
+		segment, described := chunk.segment, chunk.describe()
+		s.batch.Minute, s.batch.Rows, s.batch.Tier = segment.id.minute, s.blocks.rows, max(s.tier, segment.minTier)
+		err := s.parts.visitPart(segment.id, selectChunkKind(described), chunk.index, func(value []byte) error {
+			return s.blocks.visitBlocks(value, int(described.GetRowCount()), customers, func() error { return s.scanBlock(segment) })
+		})
+		if err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// scanBlock visits the rows of the open block that s.filter selects and segment counts.
+func (s *chunkScanner) scanBlock(segment *selectedSegment) (err error) {
+	if s.batch.Indexes, err = selectRows(s.blocks, s.filter, append(s.batch.Indexes[:0], allIndexes[:s.blocks.rows.Len()]...)); err != nil || len(s.batch.Indexes) == 0 {
+		return err
+	}
+	if segment.edges != nil {
+		if s.batch.Indexes, err = s.edges.selectRows(s.blocks, segment.edges, s.batch.Indexes); err != nil || len(s.batch.Indexes) == 0 {
+			return err
+		}
+	}
+	if err = s.blocks.readColumns(s.columns...); err == nil {
+		s.visit(&s.batch)
+	}
+	return err
+}
+
+var allIndexes = func() (indexes [maxBlockRowCount]int32) {
+	for index := range indexes {
+		indexes[index] = int32(index)
+	}
+	return indexes
+}()
+
+// selectRows removes from indexes the rows of reader's block that filter rejects.
+func selectRows(reader *blockReader, filter traffic.Filter, indexes []int32) ([]int32, error) {
 	for _, condition := range filter {
 		columns := samplerow.FindColumns(condition.Field.ID)
 		if err := reader.readColumns(columns.ListIndexes()...); err != nil {
@@ -132,26 +176,5 @@ func selectRows(reader *chunkReader, filter traffic.Filter, segment *selectedSeg
 			return indexes, nil
 		}
 	}
-	if segment.edges == nil {
-		return indexes, nil
-	}
-	if err := reader.readColumns(samplerow.RowEdge, samplerow.RowEpochOffset); err != nil {
-		return nil, err
-	}
-	// A bitmap of few edges is searched for each row, so many rows read an uncompressed copy.
-	const minDenseRowCount = 512
-	var words [samplerow.MinuteEpochCount][]uint64
-	for offset, edges := range segment.edges {
-		if edges != nil && len(indexes) >= minDenseRowCount && edges.DenseSize() < uint64(len(indexes)) {
-			words[offset] = edges.ToDense()
-		}
-	}
-	offsets, ids := reader.rows[samplerow.RowEpochOffset], reader.rows[samplerow.RowEdge]
-	return slices.DeleteFunc(indexes, func(index int32) bool {
-		if dense, id := words[offsets[index]], ids[index]; dense != nil {
-			return id/64 >= uint64(len(dense)) || dense[id/64]>>(id%64)&1 == 0
-		}
-		edges := segment.edges[offsets[index]]
-		return edges == nil || !edges.Contains(uint32(ids[index]))
-	}), nil
+	return indexes, nil
 }

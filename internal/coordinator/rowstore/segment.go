@@ -2,7 +2,6 @@ package rowstore
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,7 +15,7 @@ import (
 )
 
 const (
-	// maxChunkRowCount trades the size of a chunk's footer against the rows that a query of one customer decodes.
+	// maxChunkRowCount trades the size of a marker against the bytes that a query of one customer reads.
 	maxChunkRowCount = 1 << 13
 	// maxPageSectionCount holds 256 edges, which a query of one edge decodes.
 	maxPageSectionCount = 256 * samplerow.MinuteEpochCount
@@ -95,16 +94,14 @@ func (b *Builder) Build(random *rand.Rand) (_ *rowpb.Segment, cost samplerow.Cos
 	for tier, indexes := range tiers {
 		tierRows := b.rows.SliceElements(0, len(indexes))
 		b.rows = b.rows.SliceElements(len(indexes), b.rows.Len())
-		// Chunks of equal size leave no small last one.
-		chunkCount := (len(indexes) + maxChunkRowCount - 1) / maxChunkRowCount
-		for number := range chunkCount {
-			rows := tierRows.SliceElements(number*len(indexes)/chunkCount, (number+1)*len(indexes)/chunkCount)
+		for first, end := range divideRows(len(indexes), maxChunkRowCount) {
+			rows := tierRows.SliceElements(first, end)
 			customers := rows[samplerow.RowCustomer]
 			b.marker.Chunks = append(b.marker.Chunks, &rowpb.Chunk{
 				Tier: uint32(tier), FirstCustomer: uint32(customers[0]), LastCustomer: uint32(customers[len(customers)-1]), RowCount: uint32(len(customers)),
 			})
-			encoded, encodeErr := encodeChunk(rows)
-			segment.Chunks, err = append(segment.Chunks, encoded), errors.Join(err, encodeErr)
+			encoded := encodeChunk(rows)
+			segment.Chunks = append(segment.Chunks, encoded)
 			if tier == 0 {
 				cost.FineBytes += float64(len(encoded) + keyBytes)
 			} else {
@@ -121,7 +118,7 @@ func (b *Builder) Build(random *rand.Rand) (_ *rowpb.Segment, cost samplerow.Cos
 		segment.Pages = append(segment.Pages, page)
 		cost.CoarseBytes += float64(len(page) + keyBytes)
 	}
-	err = errors.Join(err, b.addGroups())
+	err = b.addGroups()
 	cost.CoarseBytes += float64(proto.Size(b.marker) + keyBytes)
 	return segment, cost, err
 }

@@ -97,7 +97,7 @@ type selectedSegment struct {
 	// minTier is the lowest that is retained.
 	minTier int
 	// edges has the counted edges by epoch offset. It is nil if all the segment's rows count.
-	edges *[samplerow.MinuteEpochCount]*roaring.Bitmap
+	edges *epochEdges
 }
 
 func newSelection(db pebble.Reader, scope Scope) *Selection {

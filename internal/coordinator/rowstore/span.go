@@ -179,12 +179,12 @@ func (r *spanReader) readMinute(minute traffic.Epoch, segments []storedSegment) 
 
 // readSegment adds the groups of segment to epochs and to the selection.
 func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.MinuteEpochCount]epochFacts) error {
-	selected := selectedSegment{id: segment.id, chunks: segment.marker.GetChunks(), edges: new([samplerow.MinuteEpochCount]*roaring.Bitmap)}
+	selected := selectedSegment{id: segment.id, chunks: segment.marker.GetChunks(), edges: new(epochEdges)}
 	if segment.id.minute < selectHorizon(r.horizons, kindFineChunk) {
 		selected.minTier = 1
 	}
 	// unsummed has the counted edges whose totals a page has to supply.
-	var unsummed [samplerow.MinuteEpochCount]*roaring.Bitmap
+	var unsummed epochEdges
 	isWhole, isEmpty := true, true
 	for _, group := range segment.marker.GetGroups() {
 		offset := group.GetEpochOffset()
@@ -248,7 +248,7 @@ func (r *spanReader) checkGroup(minute traffic.Epoch, group *rowpb.Group) traffi
 }
 
 // sumPages adds the sections of edges, which is indexed by epoch offset.
-func (r *spanReader) sumPages(segment storedSegment, edges *[samplerow.MinuteEpochCount]*roaring.Bitmap, minTier int) error {
+func (r *spanReader) sumPages(segment storedSegment, edges *epochEdges, minTier int) error {
 	type planKey struct {
 		tableID uint64
 		riseID  uint32
@@ -280,7 +280,7 @@ func (r *spanReader) sumPages(segment storedSegment, edges *[samplerow.MinuteEpo
 // visitSections calls visit for the sections of edges, which is indexed by epoch offset, and returns the number of
 // sections in the pages that it has decoded. buffer is the memory of a decoded page.
 func (s *Selection) visitSections(
-	segment storedSegment, edges *[samplerow.MinuteEpochCount]*roaring.Bitmap, buffer *[]samplerow.Section, visit func(*samplerow.Section),
+	segment storedSegment, edges *epochEdges, buffer *[]samplerow.Section, visit func(*samplerow.Section),
 ) (decodedCount int, _ error) {
 	for index, page := range segment.marker.GetPages() {
 		isNeeded := slices.ContainsFunc(edges[:], func(ids *roaring.Bitmap) bool {

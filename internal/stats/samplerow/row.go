@@ -55,14 +55,12 @@ func (c *FieldColumns) ListIndexes() []int {
 
 // These describe a frame of rows. StoredFields has every field that a traffic.Sample holds.
 var (
-	RowLayout      = rowLayout
-	RowColumnNames = rowColumnNames
-	StoredFields   = storedFields
+	RowLayout    = rowLayout
+	StoredFields = storedFields
 )
 
-var rowLayout, rowColumnNames, storedFields = func() (layout Layout, names []string, stored []FieldColumns) {
+var rowLayout, storedFields = func() (layout Layout, stored []FieldColumns) {
 	const firstFieldID, idsPerField = 16, 3
-	names = []string{"edge_id", "epoch_offset", "weight", "count", "extra_bytes", "is_protected"}
 	for id := range uint64(fixedRowColumnCount) {
 		layout = append(layout, id)
 	}
@@ -72,14 +70,14 @@ var rowLayout, rowColumnNames, storedFields = func() (layout Layout, names []str
 		}
 		id := firstFieldID + idsPerField*uint64(field.ID)
 		columns := FieldColumns{Field: field, Low: len(layout)}
-		layout, names = append(layout, id), append(names, field.Name)
+		layout = append(layout, id)
 		if field.HasIPv6Values() {
 			columns.High, columns.IsIPv6 = len(layout), len(layout)+1
-			layout, names = append(layout, id+1, id+2), append(names, field.Name+"_high", field.Name+"_is_ipv6")
+			layout = append(layout, id+1, id+2)
 		}
 		stored = append(stored, columns)
 	}
-	return layout, names, stored
+	return layout, stored
 }()
 
 // FindColumns returns the columns of the field with the given ID, or nil if rows do not store it.
