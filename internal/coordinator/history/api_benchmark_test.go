@@ -106,7 +106,13 @@ func startSeededCoordinator(b *testing.B, epochs history.Range, customerCount in
 
 	paths, err := filepath.Glob(filepath.Join(config.DataDirectory, "*", "state"))
 	testkit.RequireNoError(b, err)
-	db, err := pebble.Open(paths[0], &pebble.Options{MemTableSize: 256 << 20, DisableWAL: true})
+	// The files must be like those of a replica, or the coordinator would rewrite them during the benchmark.
+	options := &pebble.Options{MemTableSize: 256 << 20, DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.5}
+	}
+	db, err := pebble.Open(paths[0], options)
 	testkit.RequireNoError(b, err)
 	seed(db, edges, digest)
 	testkit.RequireNoError(b, db.Close())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
@@ -60,6 +61,7 @@ func SeedMonth(b *testing.B, db *pebble.DB, edges []traffic.Edge, epochs Range, 
 	u.editIndex(func(index *historypb.Index) {
 		index.FirstEpoch, index.NextEpoch, index.HorizonEpoch = int64(epochs.First), int64(epochs.Last+1), int64(epochs.Last+1)
 	})
+	u.Policy = &Policy{FindRegionTarget: func(string) contract.Target { return contract.Target{} }} // It selects packed blocks.
 	l, dimension, edgesByRegion := reportLevel, traffic.Customer, map[string][]traffic.Edge{}
 	if seed.CustomerCount == 0 {
 		dimension = traffic.Interface
