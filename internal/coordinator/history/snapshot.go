@@ -94,7 +94,27 @@ func (s *Snapshot) Roster() *aggregate.Roster { return s.roster }
 // ViewDirection returns the sum over the range of a region or of the fleet. It holds only the keys
 // that the request reads. direction and dimension must be the request's.
 func (s *Snapshot) ViewDirection(direction traffic.Direction, scope aggregate.Scope, dimension traffic.Dimension) (*aggregate.View, error) {
+	sum, err := s.sumRange(direction, scope, dimension, s.selectKeys())
+	if err != nil {
+		return nil, err
+	}
+	return sum.buildView(s.revision, s.roster, scope), nil
+}
+
+// ViewDense implements query.DenseSource. The request must have one range of keys. A stored table is decoded
+// straight into the result, which takes 12 bytes for a key where its entry takes 64.
+func (s *Snapshot) ViewDense(direction traffic.Direction, scope aggregate.Scope, dimension traffic.Dimension, measure traffic.Measure) (*aggregate.View, *aggregate.DenseCounts, error) {
 	selection := s.selectKeys()
+	selection.dense = &measure
+	sum, err := s.sumRange(direction, scope, dimension, selection)
+	if err != nil {
+		return nil, nil, err
+	}
+	return sum.buildView(s.revision, s.roster, scope), sum.dense, nil
+}
+
+// sumRange returns the sum of the selected keys of a table over the range.
+func (s *Snapshot) sumRange(direction traffic.Direction, scope aggregate.Scope, dimension traffic.Dimension, selection keySelection) (*table, error) {
 	gaps := slices.Clip(s.gaps)
 	periods := slices.DeleteFunc(slices.Clone(s.periods), func(p period) bool {
 		gap, isOutdated := s.outdatedTables[regionPeriod{scope.Region, p}]
@@ -133,7 +153,7 @@ func (s *Snapshot) ViewDirection(direction traffic.Direction, scope aggregate.Sc
 	if sum.threshold.packets > 0 {
 		s.isRounded.Store(true)
 	}
-	return sum.buildView(s.revision, s.roster, scope), nil
+	return sum, nil
 }
 
 // readPeriods returns tables whose sum is that of the periods. It sums them in batches, so that its memory does not grow with the range.
@@ -164,7 +184,9 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 				s.provePeriod(t, p, scope, permanent)
 				s.collectUnrecorded(unrecordedEdges, &t.coverage, p)
 			}
-			maxEntryCount = max(maxEntryCount, len(t.entries))
+			if maxEntryCount = max(maxEntryCount, len(t.entries)); t.dense != nil {
+				maxEntryCount = max(maxEntryCount, len(t.dense.Values))
+			}
 		}
 		tables = append(tables, batch...)
 		remaining = remaining[len(batch):]

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivermark/sketchmon/internal/pebbleread"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
@@ -92,6 +93,8 @@ type keySelection struct {
 	expectedCount int
 	// prefersReduced is indexed by level.
 	prefersReduced [levelCount]bool
+	// dense, unless nil, reads that measure of the sole range into table.dense, and no entries.
+	dense *traffic.Measure
 }
 
 func (s *keySelection) isValueSelected(key traffic.Key) bool {
@@ -155,6 +158,9 @@ func readTable(db pebble.Reader, p period, id traffic.TableID, selection keySele
 	if iterator == nil || err != nil {
 		return t, err
 	}
+	if selection.dense != nil {
+		t.dense = aggregate.NewDenseCounts(selection.ranges[0])
+	}
 	// A table of the fleet that was rounded has about as many entries as its limit, unless it was coarsened.
 	limit := precision{}.computeLimit(p, id, 0, true).maxCount
 	if part == reducedPart {
@@ -162,7 +168,7 @@ func readTable(db pebble.Reader, p period, id traffic.TableID, selection keySele
 	}
 	if id.Region == "" && t.threshold.packets > 0 && selection.isEverything() && limit < math.MaxInt {
 		t.reserveEntries(limit)
-	} else {
+	} else if t.dense == nil {
 		t.reserveEntries(selection.expectedCount)
 	}
 	if err := errors.Join(t.readEntries(iterator, p.buildTableKey(id, part), selection), iterator.Close()); err != nil {
@@ -177,10 +183,16 @@ var blockItemPool = sync.Pool{New: func() any { return new([blockEntryCount]item
 func (t *table) readEntries(iterator *pebble.Iterator, prefix []byte, selection keySelection) error {
 	buffer := blockItemPool.Get().(*[blockEntryCount]item)
 	defer blockItemPool.Put(buffer)
-	seekKey := appendBlockKey(prefix, selection.ranges[0].First)
+	firstKey := selection.ranges[0].First
+	seekKey := appendBlockKey(prefix, firstKey)
 	for isValid := iterator.SeekGE(seekKey); isValid; {
 		count, err := readBlock(buffer[:], iterator, t.threshold, selection.ranges[len(selection.ranges)-1].Last)
-		if t.appendItems(selection.filterItems(buffer[:count])); err != nil || len(selection.ranges) == 0 {
+		if items := selection.filterItems(buffer[:count]); selection.dense == nil {
+			t.appendItems(items)
+		} else {
+			setDense(t.dense, items, firstKey, *selection.dense)
+		}
+		if err != nil || len(selection.ranges) == 0 {
 			return err
 		}
 		if seekKey = appendBlockKey(seekKey[:len(prefix)], selection.ranges[0].First); bytes.Compare(seekKey, iterator.Key()) > 0 {
@@ -190,6 +202,14 @@ func (t *table) readEntries(iterator *pebble.Iterator, prefix []byte, selection 
 		}
 	}
 	return nil
+}
+
+// setDense copies items to dense, whose keys start at firstKey.
+func setDense(dense *aggregate.DenseCounts, items []item, firstKey traffic.Key, measure traffic.Measure) {
+	isBytes := measure == traffic.Bytes
+	for index := range items {
+		dense.SetEntry(&items[index].Entry, firstKey, isBytes)
+	}
 }
 
 // filterItems moves the selected items to the front, and returns them. It removes the ranges that end with or before the last item.

@@ -130,7 +130,7 @@ func sumParameters(parts []*table) *table {
 	t := &table{coverage: coverage.NewTally()}
 	for _, part := range parts {
 		t.scopes = t.scopes.Add(part.scopes)
-		t.threshold = t.threshold.raise(part.threshold)
+		t.threshold, t.dense = t.threshold.raise(part.threshold), t.dense.Add(part.dense)
 		t.coverage.Add(part.coverage)
 		t.missingPackets += part.missingPackets
 		t.addLateEpochCounts(part.lateEpochCounts)

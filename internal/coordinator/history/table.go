@@ -16,6 +16,8 @@ import (
 // table is one scope and dimension over some epochs, or a subset of its keys.
 type table struct {
 	entries []summary.Entry
+	// dense is a further part of the counts, which only a read with keySelection.dense has.
+	dense *aggregate.DenseCounts
 	// scopes are the interval parameters before any rounding by this package.
 	scopes aggregate.Scopes
 	// threshold is the largest of all the roundings. It applies to a key without an entry.

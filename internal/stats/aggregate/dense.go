@@ -4,11 +4,12 @@ import (
 	"math"
 
 	"github.com/rivermark/sketchmon/internal/stats/interval"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // DenseCounts has the estimate of every key of a Row, by its offset from Row.Keys.First. It takes 12 bytes
-// for a key, where a Row of its own takes about 200. Row.Scope bounds the parameters of each key.
+// for a key, where a Row of its own takes about 200. Row.Scope bounds the parameters of each key, and Row.Estimate is 0.
 type DenseCounts struct {
 	// Values and Variances have equal lengths. A variance is rounded up.
 	Values    []float64
@@ -20,24 +21,39 @@ type DenseCounts struct {
 // roundUpVariance returns at least variance, since the nearest float32 is within a factor of 1 - 2^-24 of any value.
 func roundUpVariance(variance float64) float32 {
 	const factor = 1 + 1.0/(1<<23)
-	return float32(min(variance*factor, math.MaxFloat32))
+	if variance *= factor; variance > math.MaxFloat32 {
+		return math.MaxFloat32
+	}
+	return float32(variance)
 }
 
-// ListDense returns the estimates of keys, which are in one group.
-func (t *Table) ListDense(keys traffic.KeyRange, measure traffic.Measure) *DenseCounts {
+// NewDenseCounts returns zeros for keys, which are in one group.
+func NewDenseCounts(keys traffic.KeyRange) *DenseCounts {
 	keyCount := keys.Last.Value - keys.First.Value + 1
-	dense := &DenseCounts{Values: make([]float64, keyCount), Variances: make([]float32, keyCount)}
-	isBytes := measure == traffic.Bytes
+	return &DenseCounts{Values: make([]float64, keyCount), Variances: make([]float32, keyCount)}
+}
+
+// SetEntry sets the estimate of entry's key to its packets or its bytes. The keys of d start at firstKey.
+func (d *DenseCounts) SetEntry(entry *summary.Entry, firstKey traffic.Key, isBytes bool) {
+	estimate, offset := &entry.Packets, entry.Key.Value-firstKey.Value
+	if isBytes {
+		estimate = &entry.Bytes
+	}
+	d.Values[offset], d.Variances[offset] = estimate.Value, roundUpVariance(estimate.Variance)
+}
+
+// AddToDense returns the sum of dense, which may be nil, and the estimates of its keys in t. It may return dense.
+func (t *Table) AddToDense(dense *DenseCounts, keys traffic.KeyRange, measure traffic.Measure) *DenseCounts {
+	if dense != nil && len(t.Entries) == 0 {
+		return dense
+	}
+	own, isBytes := NewDenseCounts(keys), measure == traffic.Bytes
 	for entries := range t.Entries.selectRange(keys) {
 		for index := range entries {
-			estimate, offset := &entries[index].Packets, entries[index].Key.Value-keys.First.Value
-			if isBytes {
-				estimate = &entries[index].Bytes
-			}
-			dense.Values[offset], dense.Variances[offset] = estimate.Value, roundUpVariance(estimate.Variance)
+			own.SetEntry(&entries[index], keys.First, isBytes)
 		}
 	}
-	return dense
+	return own.Add(dense)
 }
 
 // Add returns the sum of two counts of the same keys, either of which may be nil. It modifies neither, and may return one of them.

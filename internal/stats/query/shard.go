@@ -8,6 +8,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
+	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -115,6 +116,12 @@ type Source interface {
 	ViewDirection(traffic.Direction, aggregate.Scope, traffic.Dimension) (*aggregate.View, error)
 }
 
+// DenseSource is a Source that reads the keys of a request with IsDense faster without their entries.
+type DenseSource interface {
+	// ViewDense is ViewDirection, except that a part of the counts is not in the view. That part may be nil.
+	ViewDense(traffic.Direction, aggregate.Scope, traffic.Dimension, traffic.Measure) (*aggregate.View, *aggregate.DenseCounts, error)
+}
+
 // MergedEpoch is the Source of one request for one epoch. Its views have at least MinRevision,
 // and may lack the keys that Request does not read.
 type MergedEpoch struct {
@@ -183,8 +190,22 @@ func (s LocalShard) Query(ctx context.Context, request *ShardRequest) (*ShardRep
 	return reply, nil
 }
 
-func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*ShardReply, error) {
+// readView returns the view of scope, and the counts that it lacks if s has a DenseSource.
+func (s LocalShard) readView(request *ShardRequest, scope aggregate.Scope) (*aggregate.View, *aggregate.DenseCounts, error) {
+	if keys := request.Keys; request.IsDense {
+		if len(keys) != 1 || keys[0].First.Group != keys[0].Last.Group || keys[0].Last.Value-keys[0].First.Value >= MaxDenseKeyCount || request.Derivation.isSet() {
+			return nil, nil, fmt.Errorf("dense shard request has %d key ranges, over %d keys, or a derived field", len(keys), MaxDenseKeyCount)
+		}
+		if source, isDense := s.Source.(DenseSource); isDense {
+			return source.ViewDense(request.Direction, scope, request.Dimension, request.Measure)
+		}
+	}
 	view, err := s.ViewDirection(request.Direction, scope, request.Dimension)
+	return view, nil, err
+}
+
+func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*ShardReply, error) {
+	view, dense, err := s.readView(request, scope)
 	if err != nil {
 		return nil, err
 	}
@@ -202,11 +223,8 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 		}
 	}
 	if request.IsDense {
-		keys := request.Keys
-		if len(keys) != 1 || keys[0].Last.Value-keys[0].First.Value >= MaxDenseKeyCount {
-			return nil, fmt.Errorf("dense shard request has %d key ranges, or over %d keys", len(keys), MaxDenseKeyCount)
-		}
-		reply.Ranking.Rows[0].Dense = table.ListDense(keys[0], request.Measure)
+		row := &reply.Ranking.Rows[0]
+		row.Estimate, row.Dense = interval.Estimate{}, table.AddToDense(dense, row.Keys, request.Measure)
 	}
 	reply.CutOff = view.Scopes.Select(request.Measure).CutOff.Value
 	reply.Omitted.Key, reply.Omitted.Sum = view.BoundOmitted(request.Measure)
