@@ -84,7 +84,7 @@ func (s *percentileSteps) rankDense(names []string) {
 	var workers sync.WaitGroup
 	for range max(runtime.GOMAXPROCS(0)-1, 1) {
 		workers.Go(func() {
-			var ranker interval.Ranker
+			ranker := interval.NewRanker(scopes, s.isGap, s.rank)
 			var tile [tileKeyCount][]interval.Estimate
 			for index := range tile {
 				tile[index] = make([]interval.Estimate, len(s.isGap))
@@ -97,7 +97,7 @@ func (s *percentileSteps) rankDense(names []string) {
 				keyCount := min(tileKeyCount, len(names)-first)
 				s.copyTile(tile[:keyCount], first)
 				for index, estimates := range tile[:keyCount] {
-					results[first+index] = s.rankEstimates(&ranker, estimates, scopes)
+					results[first+index] = s.rankEstimates(ranker, estimates, scopes)
 				}
 			}
 		})

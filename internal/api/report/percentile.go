@@ -231,12 +231,12 @@ func rankSamples(points []api.Point, keyIndex int, isGap []bool, rank int) Perce
 	for index, point := range points {
 		estimates[index], scopes[index] = point.Rows[keyIndex].Estimate, point.Rows[keyIndex].Scope
 	}
-	return (&percentileSteps{points: points, isGap: isGap, rank: rank}).rankEstimates(new(interval.Ranker), estimates, scopes)
+	return (&percentileSteps{points: points}).rankEstimates(interval.NewRanker(scopes, isGap, rank), estimates, scopes)
 }
 
-// rankEstimates estimates the percentile of one key. estimates and scopes follow s.isGap.
+// rankEstimates estimates the percentile of one key. estimates and scopes follow the scopes of ranker.
 func (s *percentileSteps) rankEstimates(ranker *interval.Ranker, estimates []interval.Estimate, scopes []interval.Scope) (result PercentileResult) {
-	ranked := ranker.Rank(estimates, scopes, s.isGap, s.rank)
+	ranked := ranker.Rank(estimates)
 	result.Bounded = roundBounded(ranked.Estimate, ranked.Interval)
 	result.IsBelowResolution = math.Sqrt(estimates[ranked.Index].Variance) > maxResolvedError*ranked.Estimate || ranked.Estimate == 0 && scopes[ranked.Index].Weight > 0
 	if ranked.Index < len(s.points) {

@@ -67,7 +67,7 @@ func boundRanked(counts []Count, rank int) Interval {
 	for index, count := range counts {
 		estimates[index], scopes[index] = count.Estimate, count.Scope
 	}
-	return new(Ranker).Rank(estimates, scopes, make([]bool, len(counts)), rank).Interval
+	return NewRanker(scopes, make([]bool, len(counts)), rank).Rank(estimates).Interval
 }
 
 // A few peaks above a flat level are the worst case: the ranked count is the largest of many equal ones.

@@ -1,9 +1,6 @@
 package interval
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // neighborDeviationCount is how many deviations from a ranked estimate the other estimates of an equal true count can be.
 const neighborDeviationCount = 6
@@ -16,56 +13,135 @@ type Ranked struct {
 	Interval
 }
 
-// Ranker reuses its memory for many calls of Rank. The zero value is ready.
-type Ranker struct{ values, candidates []float64 }
-
-// Rank returns the rank-th largest of the true counts, where rank is from 1 to len(estimates). scopes has the
-// parameters of each estimate. isUnbounded marks the counts whose true value may be arbitrarily larger; the
-// upper bound is infinite if there are at least rank of them.
+// Ranker finds one rank in many series that have the same scopes. It is not safe for concurrent use.
 //
-// The lower bound is wrong only if that of one of the len(estimates)-rank+1 smallest true counts
+// The lower bound is wrong only if that of one of the len(scopes)-rank+1 smallest true counts
 // is, and the upper bound only if that of one of the rank largest is. Each side divides its
 // tail probability among those counts, so the result holds for any shape of traffic.
-func (r *Ranker) Rank(estimates []Estimate, scopes []Scope, isUnbounded []bool, rank int) (result Ranked) {
-	r.values = slices.Grow(r.values[:0], len(estimates))[:len(estimates)]
-	for index := range estimates {
-		r.values[index] = estimates[index].Value
+type Ranker struct {
+	scopes         []Scope
+	isUnbounded    []bool
+	rank           int
+	lowerZ, upperZ float64
+	// additions follows scopes. It is a sixth of their size, and so stays in the processor's cache.
+	additions []upperAddition
+	// The other fields are memory for Rank.
+	values, lowers []float64
+	indexes        []int32
+}
+
+// upperAddition is what computeGammaUpperBound adds to an estimate: variance, and from minValue to maxValue.
+// maxValue is infinite if the bound has further terms.
+type upperAddition struct{ minValue, maxValue, variance float64 }
+
+// NewRanker returns the Ranker of the rank-th largest count, where rank is from 1 to len(scopes). scopes has the parameters of each count.
+// isUnbounded marks the counts whose true value may be arbitrarily larger; the upper bound is infinite if there are at least rank of them.
+func NewRanker(scopes []Scope, isUnbounded []bool, rank int) *Ranker {
+	r := &Ranker{
+		scopes: scopes, isUnbounded: isUnbounded, rank: rank, additions: make([]upperAddition, len(scopes)), indexes: make([]int32, len(scopes)),
+		lowerZ: computeScore(TailProbability / float64(len(scopes)-rank+1)), upperZ: computeScore(TailProbability / float64(rank)),
 	}
-	selected, tieRank := selectLargest(r.values, rank)
-	lowerZ, upperZ := computeScore(TailProbability/float64(len(estimates)-rank+1)), computeScore(TailProbability/float64(rank))
-	boundBelow := func(index int) float64 {
-		return scopes[index].limitLower(scopes[index].computeLowerBound(estimates[index], lowerZ))
-	}
-	// At least rank lower bounds reach minLower, and none exceeds its estimate. So the smaller estimates cannot have the result.
-	minLower := math.Inf(1)
-	r.values, r.candidates = r.values[:0], r.candidates[:0]
-	for index, estimate := range estimates {
-		upper := math.Inf(1)
-		if !isUnbounded[index] {
-			upper = scopes[index].limitUpper(scopes[index].computeGammaUpperBound(estimate, upperZ), estimate)
-		}
-		r.values = append(r.values, upper)
-		if estimate.Value == selected {
-			if tieRank--; tieRank == 0 {
-				result.Index = index
-			}
-		}
-		if estimate.Value > selected || estimate.Value == selected && tieRank >= 0 {
-			minLower = min(minLower, boundBelow(index))
-		}
-	}
-	for index, estimate := range estimates {
-		if estimate.Value > minLower {
-			r.candidates = append(r.candidates, boundBelow(index))
+	for index := range scopes {
+		scope := &scopes[index]
+		weight := max(scope.Weight, scope.UnsampledWeight)
+		r.additions[index] = upperAddition{scope.Loss.Value, scope.Loss.Value + weight, scope.Loss.Variance + weight*weight}
+		if isUnbounded[index] || scope.Collision > 0 {
+			r.additions[index].maxValue = math.Inf(1)
 		}
 	}
-	result.Upper, _ = selectLargest(r.values, rank)
-	if result.Lower = minLower; len(r.candidates) >= rank {
-		lower, _ := selectLargest(r.candidates, rank)
-		result.Lower = max(lower, minLower)
+	return r
+}
+
+// Rank returns the true count with the Ranker's rank. estimates follows the scopes.
+func (r *Ranker) Rank(estimates []Estimate) (result Ranked) {
+	// At least r.rank lower bounds reach floor.Lower, and as many upper bounds floor.Upper. No lower one can be the result.
+	floor := Interval{math.Inf(1), math.Inf(1)}
+	indexes := r.listLargest(estimates)
+	r.values = r.values[:0]
+	for _, index := range indexes {
+		r.values = append(r.values, estimates[index].Value)
 	}
+	selected, tieRank := selectLargest(r.values, r.rank)
+	r.values, r.lowers = r.values[:0], r.lowers[:0]
+	// Each of the r.rank largest estimates replaces a listed index, so that they ascend.
+	largest := indexes[:0]
+	for _, index := range indexes {
+		estimate := estimates[index]
+		if estimate.Value == selected && tieRank > 0 {
+			tieRank, result.Index = tieRank-1, int(index)
+		} else if estimate.Value <= selected {
+			continue
+		}
+		lower, upper := r.boundBelow(int(index), estimate), r.boundAbove(int(index), estimate)
+		floor = Interval{min(floor.Lower, lower), min(floor.Upper, upper)}
+		r.lowers, r.values, largest = append(r.lowers, lower), append(r.values, upper), append(largest, index)
+	}
+	r.addOtherBounds(estimates, largest, floor)
+	result.Lower, _ = selectLargest(r.lowers, r.rank)
+	result.Upper, _ = selectLargest(r.values, r.rank)
 	result.Estimate = min(max(correctRanked(estimates, estimates[result.Index]), result.Lower), result.Upper)
 	return result
+}
+
+func (r *Ranker) boundBelow(index int, estimate Estimate) float64 {
+	return r.scopes[index].limitLower(r.scopes[index].computeLowerBound(estimate, r.lowerZ))
+}
+
+func (r *Ranker) boundAbove(index int, estimate Estimate) float64 {
+	if r.isUnbounded[index] {
+		return math.Inf(1)
+	}
+	return r.scopes[index].limitUpper(r.scopes[index].computeGammaUpperBound(estimate, r.upperZ), estimate)
+}
+
+// listLargest returns the ascending indexes of all estimates from some value on, which are at least r.rank.
+func (r *Ranker) listLargest(estimates []Estimate) []int32 {
+	// stride is prime, so that the sample has every time of day.
+	const stride, deviationCount = 17, 3
+	r.values = r.values[:0]
+	for index := 0; index < len(estimates); index += stride {
+		r.values = append(r.values, estimates[index].Value)
+	}
+	meanRank := float64(r.rank) / stride
+	minValue, _ := selectLargest(r.values, min(int(meanRank+deviationCount*math.Sqrt(meanRank))+1, len(r.values)))
+	for ; ; minValue = math.Inf(-1) {
+		count := 0
+		for index := range estimates {
+			increment := 0
+			if r.indexes[count] = int32(index); estimates[index].Value >= minValue {
+				increment = 1
+			}
+			count += increment
+		}
+		if count >= r.rank {
+			return r.indexes[:count]
+		}
+	}
+}
+
+// addOtherBounds appends to r.lowers and r.values the bounds above floor of the estimates that are not at skipped, which ascends.
+//
+// Most estimates pass a test without a division or a root. With the mean m and the deviation d, computeGammaQuantile is
+// at most m exp(z d/m) for either sign of z, if d <= m or z < 0. For a > b, 2(a-b)/(a+b) <= ln(a/b) <= (a-b)/sqrt(ab).
+func (r *Ranker) addOtherBounds(estimates []Estimate, skipped []int32, floor Interval) {
+	lowerFactor, upperFactor := r.lowerZ*r.lowerZ*floor.Lower, r.upperZ*r.upperZ/4
+	additions := r.additions[:len(estimates)]
+	for index, estimate := range estimates {
+		if len(skipped) > 0 && int(skipped[0]) == index {
+			skipped = skipped[1:]
+			continue
+		}
+		if excess := estimate.Value - floor.Lower; excess > 0 && lowerFactor*estimate.Variance < estimate.Value*excess*excess {
+			r.lowers = append(r.lowers, r.boundBelow(index, estimate))
+		}
+		// Z exceeds 2, so a pass implies d <= m.
+		added := &additions[index]
+		minMean, maxMean := estimate.Value+added.minValue, estimate.Value+added.maxValue
+		sum, margin := floor.Upper+maxMean, minMean*(floor.Upper-maxMean)
+		if isBelow := minMean >= 0 && maxMean <= floor.Upper && upperFactor*(estimate.Variance+added.variance)*sum*sum <= margin*margin; !isBelow {
+			r.values = append(r.values, r.boundAbove(index, estimate))
+		}
+	}
 }
 
 // selectLargest reorders values, and returns the rank-th largest of them and its rank among those that equal it.
