@@ -129,9 +129,12 @@ type Point struct {
 // FormatCoveredIDs lists the edges that are counted in every point that expects them, as query.Coverage does for a range.
 func (s *Series) FormatCoveredIDs() string {
 	covered, missing := roaring.New(), roaring.New()
-	for _, point := range s.Points {
-		covered.Or(coverage.ParseIDs(point.CoveredIDs))
-		missing.Or(coverage.ParseIDs(point.MissingIDs))
+	for index := range s.Points {
+		// Most points repeat the previous one. Unlike roaring.Or, the method Or would add each ID of a range singly.
+		if point := &s.Points[index]; index == 0 || point.CoveredIDs != s.Points[index-1].CoveredIDs || point.MissingIDs != s.Points[index-1].MissingIDs {
+			covered = roaring.Or(covered, coverage.ParseIDs(point.CoveredIDs))
+			missing = roaring.Or(missing, coverage.ParseIDs(point.MissingIDs))
+		}
 	}
 	return coverage.FormatIDs(roaring.AndNot(covered, missing))
 }

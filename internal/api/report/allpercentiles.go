@@ -11,6 +11,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -22,7 +23,9 @@ const (
 	// batch proves the coverage of every step again. journal/percentiles-of-all-customers.md has the figures.
 	maxBatchSampleCount = 80 << 20
 	// tileKeyCount is how many customers are copied out of the steps at once. Each visit of a step misses the cache and the TLB.
-	tileKeyCount = 64
+	tileKeyCount = 32
+	// tileStepCount estimates fill a cache line.
+	tileStepCount = 4
 )
 
 // PercentileBatch is the percentiles of some customers. Its coverage is that under which these were read.
@@ -71,9 +74,13 @@ const MaxBatchDuration = 50 * time.Second
 func (s *percentileSteps) rankDense(names []string) {
 	scopes := make([]interval.Scope, len(s.isGap))
 	droppedStepCounts := make([]int, len(names))
+	// A step whose shards all count another customer map has no counts, like the samples beyond the points.
+	steps := slices.Repeat([]aggregate.DenseCounts{*aggregate.NewDenseCounts(traffic.KeyRange{Last: traffic.Key{Value: uint64(len(names) - 1)}})},
+		(len(s.isGap)+tileStepCount-1)/tileStepCount*tileStepCount)
 	for index, point := range s.points {
 		row := &point.Rows[0]
 		if scopes[index] = row.Scope; row.Dense != nil {
+			steps[index] = *row.Dense
 			for _, offset := range row.Dense.DroppedOffsets {
 				droppedStepCounts[offset]++
 			}
@@ -85,19 +92,18 @@ func (s *percentileSteps) rankDense(names []string) {
 	for range max(runtime.GOMAXPROCS(0)-1, 1) {
 		workers.Go(func() {
 			ranker := interval.NewRanker(scopes, s.isGap, s.rank)
-			var tile [tileKeyCount][]interval.Estimate
-			for index := range tile {
-				tile[index] = make([]interval.Estimate, len(s.isGap))
-			}
+			// A key has an odd number of cache lines, so that one step of all keys is not in one set of the cache.
+			stride := (len(steps)/tileStepCount | 1) * tileStepCount
+			tile := make([]interval.Estimate, tileKeyCount*stride)
 			for {
 				first := int(nextOffset.Add(tileKeyCount)) - tileKeyCount
 				if first >= len(names) {
 					return
 				}
 				keyCount := min(tileKeyCount, len(names)-first)
-				s.copyTile(tile[:keyCount], first)
-				for index, estimates := range tile[:keyCount] {
-					results[first+index] = s.rankEstimates(ranker, estimates, scopes)
+				copyTile(tile, stride, steps, first, keyCount)
+				for index := range keyCount {
+					results[first+index] = s.rankEstimates(ranker, tile[index*stride:][:len(scopes)], scopes)
 				}
 			}
 		})
@@ -110,14 +116,13 @@ func (s *percentileSteps) rankDense(names []string) {
 	}
 }
 
-// copyTile writes each step of the keys from offset first on to tile.
-func (s *percentileSteps) copyTile(tile [][]interval.Estimate, first int) {
-	for step := range s.points {
-		// A step whose shards all count another customer map has no counts.
-		if dense := s.points[step].Rows[0].Dense; dense != nil {
-			values, variances := dense.Values[first:][:len(tile)], dense.Variances[first:][:len(tile)]
-			for index, estimates := range tile {
-				estimates[step] = interval.Estimate{Value: values[index], Variance: float64(variances[index])}
+// copyTile writes the steps of keyCount keys, from offset first on, to tile. Each key starts stride elements after the previous one.
+func copyTile(tile []interval.Estimate, stride int, steps []aggregate.DenseCounts, first, keyCount int) {
+	for step := 0; step < len(steps); step += tileStepCount {
+		group := (*[tileStepCount]aggregate.DenseCounts)(steps[step:])
+		for index := range keyCount {
+			*(*[tileStepCount]interval.Estimate)(tile[index*stride+step:]) = [...]interval.Estimate{
+				group[0].GetEstimate(first + index), group[1].GetEstimate(first + index), group[2].GetEstimate(first + index), group[3].GetEstimate(first + index),
 			}
 		}
 	}
