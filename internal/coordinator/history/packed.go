@@ -160,6 +160,15 @@ func (t *table) isWatched(key traffic.Key) bool {
 func decodePackedBlock(items []item, block []byte, tableThreshold threshold, last traffic.Key) (count int, err error) {
 	var key traffic.Key
 	for offset := len(packedBlockPrefix); offset < len(block); {
+		// A rounded table has no long runs of one kind. Before the group of last, a value does not show where to stop.
+		if tableThreshold.packets == 0 && key.Group >= last.Group {
+			if count, offset = decodeUnroundedRun(items, count, block, offset, last.Value); count > 0 {
+				key = items[count-1].Key
+			}
+			if offset == len(block) {
+				break
+			}
+		}
 		var field, groupStep uint64
 		if field, offset = readUvarint(block, offset); field&isPackedGroupFlag != 0 {
 			groupStep, offset = readUvarint(block, offset)
@@ -187,6 +196,27 @@ func decodePackedBlock(items []item, block []byte, tableThreshold threshold, las
 		}
 	}
 	return count, nil
+}
+
+// decodeUnroundedRun decodes entries of kind 1 whose key takes one byte, as nearly all of a large table of customers do. It
+// starts at offset, after the first count of items, and stops before a key of at least endValue. It returns the next count and offset.
+func decodeUnroundedRun(items []item, count int, block []byte, offset int, endValue uint64) (nextCount, nextOffset int) {
+	const formMask, unroundedForm = 0x80 | (1<<packedFlagBitCount - 1), 1
+	if count == 0 {
+		return count, offset
+	}
+	for key := items[count-1].Key; count < len(items) && offset+8 <= len(block); count++ {
+		word := binary.LittleEndian.Uint64(block[offset:])
+		if key.Value += word & 0xff >> packedFlagBitCount; word&formMask != unroundedForm || key.Value >= endValue {
+			break
+		}
+		decoded := &items[count]
+		decoded.Key, decoded.threshold = key, threshold{}
+		unpackCounts(&decoded.Counts, word>>8)
+		// The next entry need not wait for the result of that call.
+		offset += 1 + countPackedBytes(word>>(8+classShift)&maxClass)
+	}
+	return count, offset
 }
 
 // readWord returns the 8 bytes of data from offset on, with zeros for those past its end.
