@@ -56,10 +56,17 @@ func (i *Index) addMarker(marker *rowpb.Marker, mayStore func(epochOffset uint32
 	return nil
 }
 
+func checkEpochOffset(group *rowpb.Group) error {
+	if group.GetEpochOffset() >= samplerow.MinuteEpochCount {
+		return fmt.Errorf("a group has the epoch offset %d", group.GetEpochOffset())
+	}
+	return nil
+}
+
 // decodeEdges also checks the other fields of group that a reader uses as indexes.
 func decodeEdges(group *rowpb.Group) (*roaring.Bitmap, error) {
-	if group.GetEpochOffset() >= samplerow.MinuteEpochCount {
-		return nil, fmt.Errorf("a group has the epoch offset %d", group.GetEpochOffset())
+	if err := checkEpochOffset(group); err != nil {
+		return nil, err
 	}
 	edges := roaring.New()
 	return edges, edges.UnmarshalBinary(group.GetEdges())

@@ -2,11 +2,10 @@ package rowstore
 
 import (
 	"context"
+	"math"
 	"slices"
 
-	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
-	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -21,6 +20,8 @@ const (
 	// pilotDistance is the number of tiers between the one that may be read and the one that predicts its rows and keys.
 	pilotDistance = 3
 )
+
+var allKeys = traffic.KeyRange{Last: traffic.Key{Group: math.MaxUint32, Value: math.MaxUint64}}
 
 // Query describes a table of the rows of a Selection.
 type Query struct {
@@ -77,7 +78,7 @@ func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
 	if count.tier, err = s.chooseTier(ctx, q); err != nil {
 		return nil, err
 	}
-	tables, err := s.sumRows(ctx, q, count.tier)
+	tables, err := s.sumRows(ctx, q, count.tier, false)
 	if err != nil {
 		return nil, err
 	}
@@ -90,22 +91,15 @@ func (s *Selection) Count(ctx context.Context, q Query) (*Count, error) {
 			return nil, err
 		}
 	}
-	sorted := make([]*aggregate.Table, len(tables))
-	parallel.Run(len(tables), func(index int) { sorted[index] = tables[index].sortEntries() })
 	count.Table, count.Tier = new(aggregate.Table), s.FindCoarsestTier(count.tier)
 	scopes := s.computeScopes(s.BoundWeight(count.stratum, count.tier))
-	if s.scope.Selector == nil {
-		count.Table = aggregate.Sum(sorted...)
-	} else {
-		tablesByGroup := map[string][]*aggregate.Table{}
-		for index, table := range tables {
-			tablesByGroup[table.group] = append(tablesByGroup[table.group], sorted[index])
-		}
-		count.Groups = map[string]*aggregate.Table{}
-		for group, parts := range tablesByGroup {
-			count.Groups[group] = aggregate.Sum(parts...)
-			count.Groups[group].Scopes = scopes
-		}
+	for _, table := range tables {
+		table.Scopes = scopes
+	}
+	if s.scope.Selector != nil {
+		count.Groups = tables
+	} else if tables[""] != nil {
+		count.Table = tables[""]
 	}
 	count.Table.Scopes = scopes
 	return count, nil
@@ -118,14 +112,14 @@ func (s *Selection) estimateTotal(ctx context.Context, costShare float64) (*summ
 	if err != nil {
 		return nil, err
 	}
-	tables, err := s.sumRows(ctx, q, tier)
+	tables, err := s.sumRows(ctx, q, tier, false)
 	return sumKeyTables(tables), err
 }
 
-func sumKeyTables(tables []*keyTable) *summary.Counts {
+func sumKeyTables(tables map[string]*aggregate.Table) *summary.Counts {
 	total := new(summary.Counts)
 	for _, table := range tables {
-		for _, entry := range table.entries {
+		for entry := range table.Entries.SelectRange(allKeys) {
 			total.Packets, total.Bytes = total.Packets.Add(entry.Packets), total.Bytes.Add(entry.Bytes)
 		}
 	}
@@ -206,7 +200,7 @@ func (s *Selection) chooseTier(ctx context.Context, q Query) (tier int, _ error)
 	const coarsestTier = samplerow.TierCount - 1
 	// These are the sums over each tier and the coarser ones.
 	var costs, rowCounts [samplerow.TierCount]float64
-	for _, chunk := range s.listChunks(q.Filter, 0) {
+	for chunk := range s.scanChunks(q.Filter, 0) {
 		described := chunk.describe()
 		for including := range min(described.GetTier()+1, samplerow.TierCount) {
 			costs[including] += float64(max(described.GetRowCount(), minChunkCost))
@@ -220,27 +214,18 @@ func (s *Selection) chooseTier(ctx context.Context, q Query) (tier int, _ error)
 		return tier, nil
 	}
 	pilotTier := min(tier+pilotDistance, coarsestTier)
-	tables, err := s.sumRows(ctx, q, pilotTier)
+	tables, err := s.sumRows(ctx, q, pilotTier, true)
 	if err != nil {
 		return 0, err
 	}
 	var matchedCount, singleCount, repeatedCount float64
-	type groupKey struct {
-		group string
-		key   traffic.Key
-	}
-	rowCountsByKey := map[groupKey]int32{}
 	for _, table := range tables {
-		matchedCount += float64(table.matchedCount)
-		for index, entry := range table.entries {
-			rowCountsByKey[groupKey{table.group, entry.Key}] += table.rowCounts[index]
-		}
-	}
-	for _, rowCount := range rowCountsByKey {
-		if rowCount == 1 {
-			singleCount++
-		} else {
-			repeatedCount++
+		for entry := range table.Entries.SelectRange(allKeys) {
+			if matchedCount += entry.Packets.Value; entry.Packets.Value == 1 {
+				singleCount++
+			} else {
+				repeatedCount++
+			}
 		}
 	}
 	for ; tier < pilotTier; tier++ {
@@ -251,120 +236,4 @@ func (s *Selection) chooseTier(ctx context.Context, q Query) (tier int, _ error)
 		}
 	}
 	return tier, nil
-}
-
-// keyTable sums the rows of one worker in one group.
-type keyTable struct {
-	group string
-	// maskedIndex is the position of dst_addr in fields if the query has an AddressMask, and otherwise -1.
-	maskedIndex int
-	query       *Query
-	fields      []*samplerow.FieldColumns
-	reader      traffic.KeyReader
-	indexes     map[traffic.Key]int32
-	// rowCounts follows entries.
-	entries      []summary.Entry
-	rowCounts    []int32
-	dictionary   traffic.Dictionary
-	matchedCount int
-	// byteSlope is the result of samplerow.Totals.ComputeFlowByteSlope.
-	byteSlope float64
-}
-
-// sumRows returns tables whose sum is that of q in tier.
-func (s *Selection) sumRows(ctx context.Context, q Query, tier int) ([]*keyTable, error) {
-	var fields []*samplerow.FieldColumns
-	var columns []int
-	for _, field := range q.Dimension.Fields() {
-		fields = append(fields, samplerow.FindColumns(field.ID))
-		columns = append(columns, samplerow.FindColumns(field.ID).ListIndexes()...)
-	}
-	maskedIndex := -1
-	if q.AddressMask != (traffic.AddressMask{}) {
-		maskedIndex = slices.Index(fields, samplerow.FindColumns(traffic.DstAddr))
-	}
-	if s.scope.Selector != nil {
-		columns = append(columns, groupColumns...)
-	}
-	tablesByWorker := make([][]*keyTable, parallel.CountWorkers())
-	err := s.Scan(ctx, q.Filter, tier, columns, len(tablesByWorker), func(worker int) Visitor {
-		tablesByGroup := map[string]*keyTable{}
-		loadTable := func(group string) *keyTable {
-			if tablesByGroup[group] == nil {
-				tablesByGroup[group] = &keyTable{
-					group: group, maskedIndex: maskedIndex, query: &q, fields: fields, byteSlope: s.Totals.ComputeFlowByteSlope(),
-					reader: traffic.NewKeyReader(q.Dimension), indexes: map[traffic.Key]int32{}, dictionary: traffic.Dictionary{},
-				}
-				tablesByWorker[worker] = append(tablesByWorker[worker], tablesByGroup[group])
-			}
-			return tablesByGroup[group]
-		}
-		if s.scope.Selector == nil {
-			table := loadTable("")
-			return func(batch *Batch) { table.addRows(batch, batch.Indexes) }
-		}
-		groups := newGroupIndex(s, loadTable)
-		return func(batch *Batch) {
-			for rank, index := range batch.Indexes {
-				if table := groups.findValue(batch, index); table != nil {
-					table.addRows(batch, batch.Indexes[rank:rank+1])
-				}
-			}
-		}
-	})
-	return slices.Concat(tablesByWorker...), err
-}
-
-func (t *keyTable) addRows(batch *Batch, indexes []int32) {
-	t.matchedCount += len(indexes)
-	var tuple, previous traffic.Tuple
-	// position is the entry of previous, or -1 if the query excludes its key. Sorted rows often repeat a key.
-	var position int32
-	for rank, index := range indexes {
-		for field, columns := range t.fields {
-			tuple[field] = columns.ReadValue(batch.Rows, int(index))
-		}
-		if t.maskedIndex >= 0 {
-			t.query.AddressMask.ApplyToValue(&tuple[t.maskedIndex])
-		}
-		if rank == 0 || tuple != previous {
-			position, previous = t.findEntry(&tuple), tuple
-		}
-		if position < 0 {
-			continue
-		}
-		weight, count := float64(batch.ComputeWeight(index)), float64(batch.Rows[samplerow.RowCount][index])
-		byteCount := float64(samplerow.ComputeRowBytes(batch.Rows, int(index)))
-		entry := &t.entries[position]
-		entry.Packets = entry.Packets.Add(interval.Estimate{Value: weight * count, Variance: weight * (weight - 1) * count})
-		entry.Bytes = entry.Bytes.Add(interval.Estimate{Value: weight * byteCount, Variance: weight*(weight-1)*byteCount*byteCount/count + t.byteSlope*weight*byteCount})
-		t.rowCounts[position]++
-	}
-}
-
-// findEntry returns the index of the entry of tuple, which it may add, or -1 if the query excludes its key.
-func (t *keyTable) findEntry(tuple *traffic.Tuple) int32 {
-	key := t.reader.EncodeKey(tuple)
-	position, exists := t.indexes[key]
-	if exists {
-		return position
-	}
-	if keys := t.query.Keys; len(keys) > 0 {
-		index, _ := slices.BinarySearchFunc(keys, key, func(keys traffic.KeyRange, key traffic.Key) int { return keys.Last.Compare(key) })
-		if index == len(keys) || !keys[index].Contains(key) {
-			return -1
-		}
-	}
-	position = int32(len(t.entries))
-	t.indexes[key], t.entries, t.rowCounts = position, append(t.entries, summary.Entry{Key: key}), append(t.rowCounts, 0)
-	if key.IsDigest() {
-		t.dictionary[key] = *tuple
-	}
-	return position
-}
-
-// sortEntries consumes t.
-func (t *keyTable) sortEntries() *aggregate.Table {
-	slices.SortFunc(t.entries, func(a, b summary.Entry) int { return a.Key.Compare(b.Key) })
-	return &aggregate.Table{Entries: aggregate.NewEntries(t.entries), Dictionary: t.dictionary}
 }

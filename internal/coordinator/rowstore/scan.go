@@ -3,6 +3,7 @@ package rowstore
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -31,18 +32,21 @@ func encloseCustomers(filter traffic.Filter) traffic.ValueRange {
 	return customers
 }
 
-// listChunks returns the chunks of tier and of the coarser ones that may have a row which filter selects.
-func (s *Selection) listChunks(filter traffic.Filter, tier int) (chunks []chunkReference) {
+// scanChunks yields the chunks of tier and of the coarser ones that may have a row which filter selects.
+func (s *Selection) scanChunks(filter traffic.Filter, tier int) iter.Seq[chunkReference] {
 	customers := encloseCustomers(filter)
-	for position := range s.segments {
-		segment := &s.segments[position]
-		for index, chunk := range segment.chunks {
-			if int(chunk.GetTier()) >= max(tier, segment.minTier) && uint64(chunk.GetFirstCustomer()) <= customers.Last.Low && customers.First.Low <= uint64(chunk.GetLastCustomer()) {
-				chunks = append(chunks, chunkReference{segment, index})
+	return func(yield func(chunkReference) bool) {
+		for position := range s.segments {
+			segment := &s.segments[position]
+			for index, chunk := range segment.chunks {
+				isSelected := int(chunk.GetTier()) >= max(tier, segment.minTier) &&
+					uint64(chunk.GetFirstCustomer()) <= customers.Last.Low && customers.First.Low <= uint64(chunk.GetLastCustomer())
+				if isSelected && !yield(chunkReference{segment, index}) {
+					return
+				}
 			}
 		}
 	}
-	return chunks
 }
 
 // Batch is the selected rows of one block. It is valid only during a call of a Visitor.
@@ -69,7 +73,7 @@ type Visitor func(*Batch)
 // Scan passes the rows of tier that filter selects to the visitors, one for each of up to workerCount workers. filter has only
 // stored fields. columns are those that the visitors read. One worker reads in the order of the minutes. Scan can fail with ErrDeleted.
 func (s *Selection) Scan(ctx context.Context, filter traffic.Filter, tier int, columns []int, workerCount int, newVisitor func(worker int) Visitor) error {
-	chunks := s.listChunks(filter, tier)
+	chunks := slices.Collect(s.scanChunks(filter, tier))
 	// The customer's column is sorted, and so the cheapest to decode.
 	filter = slices.Clone(filter)
 	if index := slices.IndexFunc(filter, func(c traffic.Condition) bool { return c.Field.ID == traffic.Customer }); index > 0 {
@@ -91,7 +95,7 @@ func (s *Selection) Scan(ctx context.Context, filter traffic.Filter, tier int, c
 			if first >= len(chunks) {
 				break
 			}
-			errs[worker] = cmp.Or(ctx.Err(), scanner.scanChunks(chunks[first:min(first+taskLength, len(chunks))]))
+			errs[worker] = cmp.Or(ctx.Err(), scanner.readChunks(chunks[first:min(first+taskLength, len(chunks))]))
 		}
 		// The other workers stop too.
 		nextIndex.Store(int64(len(chunks)))
@@ -112,13 +116,13 @@ type chunkScanner struct {
 	edges   edgeFilter
 }
 
-func (s *chunkScanner) scanChunks(chunks []chunkReference) error {
+func (s *chunkScanner) readChunks(chunks []chunkReference) error {
 	customers := encloseCustomers(s.filter)
 	for _, chunk := range chunks {
 		segment, described := chunk.segment, chunk.describe()
 		s.batch.Minute, s.batch.Rows, s.batch.Tier = segment.id.minute, s.blocks.rows, max(s.tier, segment.minTier)
 		err := s.parts.visitPart(segment.id, selectChunkKind(described), chunk.index, func(value []byte) error {
-			return s.blocks.visitBlocks(value, int(described.GetRowCount()), customers, func() error { return s.scanBlock(segment) })
+			return s.blocks.visitBlocks(value, int(described.GetRowCount()), customers, func() error { return s.readBlock(segment) })
 		})
 		if err != nil {
 			return err
@@ -127,8 +131,8 @@ func (s *chunkScanner) scanChunks(chunks []chunkReference) error {
 	return nil
 }
 
-// scanBlock visits the rows of the open block that s.filter selects and segment counts.
-func (s *chunkScanner) scanBlock(segment *selectedSegment) (err error) {
+// readBlock visits the rows of the open block that s.filter selects and segment counts.
+func (s *chunkScanner) readBlock(segment *selectedSegment) (err error) {
 	if s.batch.Indexes, err = selectRows(s.blocks, s.filter, append(s.batch.Indexes[:0], allIndexes[:s.blocks.rows.Len()]...)); err != nil || len(s.batch.Indexes) == 0 {
 		return err
 	}

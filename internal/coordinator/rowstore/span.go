@@ -26,6 +26,9 @@ type spanReader struct {
 	gaps             [len(gapReasons)]gapTracker
 	// sections is the memory of a decoded page.
 	sections []samplerow.Section
+	sets     edgeSets
+	// selectedEdges is the last selectedSegment.edges that is not nil.
+	selectedEdges *epochEdges
 }
 
 type memberChange struct {
@@ -124,13 +127,6 @@ type epochFacts struct {
 	gaps            [len(gapReasons)]*roaring.Bitmap
 }
 
-func unite(a, b *roaring.Bitmap) *roaring.Bitmap {
-	if a == nil {
-		return b
-	}
-	return roaring.Or(a, b)
-}
-
 func (f *epochFacts) addGap(reason traffic.Reason, edges *roaring.Bitmap) {
 	index := slices.Index(gapReasons[:], reason)
 	f.gaps[index] = unite(f.gaps[index], edges)
@@ -158,16 +154,13 @@ func (r *spanReader) readMinute(minute traffic.Epoch, segments []storedSegment) 
 	}
 	for epoch := first; epoch <= last; epoch++ {
 		facts := &epochs[epoch-minute]
-		absent := facts.candidates
-		if facts.stored != nil {
-			absent = coverage.SubtractEdges(absent, facts.stored)
-		}
-		if exempt := roaring.And(absent, facts.exempt); !exempt.IsEmpty() {
+		absent := r.sets.subtract(facts.candidates, facts.stored)
+		if exempt := r.sets.intersect(absent, facts.exempt); exempt != nil {
 			r.exemptCount += int(exempt.GetCardinality())
-			absent, facts.counted = coverage.SubtractEdges(absent, exempt), unite(facts.counted, exempt)
+			absent, facts.counted = r.sets.subtract(absent, exempt), unite(facts.counted, exempt)
 		}
 		facts.addGap(pull.ReasonNotRetained, absent)
-		if facts.counted != nil && facts.counted.AndCardinality(r.covered) < facts.counted.GetCardinality() {
+		if r.sets.subtract(facts.counted, r.covered) != nil {
 			r.covered = roaring.Or(r.covered, facts.counted)
 		}
 		for index, edges := range facts.gaps {
@@ -179,26 +172,23 @@ func (r *spanReader) readMinute(minute traffic.Epoch, segments []storedSegment) 
 
 // readSegment adds the groups of segment to epochs and to the selection.
 func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.MinuteEpochCount]epochFacts) error {
-	selected := selectedSegment{id: segment.id, chunks: segment.marker.GetChunks(), edges: new(epochEdges)}
+	selected := selectedSegment{id: segment.id, chunks: segment.marker.GetChunks()}
 	if segment.id.minute < selectHorizon(r.horizons, kindFineChunk) {
 		selected.minTier = 1
 	}
-	// unsummed has the counted edges whose totals a page has to supply.
-	var unsummed epochEdges
+	// unsummed has those of counted whose totals a page has to supply.
+	var counted, unsummed epochEdges
 	isWhole, isEmpty := true, true
 	for _, group := range segment.marker.GetGroups() {
 		offset := group.GetEpochOffset()
-		stored, err := decodeEdges(group)
+		stored, err := r.sets.decodeGroup(group)
 		if err != nil {
 			return err
 		}
-		facts, edges := &epochs[offset], stored
-		if facts.candidates == nil || !stored.Intersects(facts.candidates) {
-			isWhole = false
+		facts := &epochs[offset]
+		edges := r.sets.intersect(stored, facts.candidates)
+		if isWhole = isWhole && edges == stored; edges == nil {
 			continue
-		}
-		if stored.AndCardinality(facts.candidates) < stored.GetCardinality() {
-			edges, isWhole = roaring.And(stored, facts.candidates), false
 		}
 		facts.stored = unite(facts.stored, edges)
 		if reason := r.checkGroup(segment.id.minute, group); reason != "" {
@@ -211,7 +201,7 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 			edges, isWhole = roaring.AndNot(edges, readers), false
 		}
 		isEmpty = false
-		facts.counted, selected.edges[offset] = unite(facts.counted, edges), unite(selected.edges[offset], edges)
+		facts.counted, counted[offset] = unite(facts.counted, edges), unite(counted[offset], edges)
 		r.CountedCount += int(edges.GetCardinality())
 		reason := samplerow.Degradation(group.GetDegradation()).Reason()
 		if reason != "" {
@@ -226,8 +216,11 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 		r.Totals.Add(&totals)
 		r.addLimits(limitsKey{group.GetTableId(), selected.minTier}, segment.newLimits(&totals, group.GetRiseId()))
 	}
-	if isWhole {
-		selected.edges = nil
+	if !isWhole {
+		if r.selectedEdges == nil || *r.selectedEdges != counted {
+			r.selectedEdges = new(counted)
+		}
+		selected.edges = r.selectedEdges
 	}
 	if !isEmpty {
 		r.segments = append(r.segments, selected)
@@ -249,6 +242,9 @@ func (r *spanReader) checkGroup(minute traffic.Epoch, group *rowpb.Group) traffi
 
 // sumPages adds the sections of edges, which is indexed by epoch offset.
 func (r *spanReader) sumPages(segment storedSegment, edges *epochEdges, minTier int) error {
+	if *edges == (epochEdges{}) {
+		return nil
+	}
 	type planKey struct {
 		tableID uint64
 		riseID  uint32

@@ -21,6 +21,11 @@ func (s *Sums) TakeEntries() []summary.Entry {
 	return s.accumulator.entries
 }
 
+// TakeSorted is TakeEntries in key order. The result stays valid.
+func (s *Sums) TakeSorted() Entries {
+	return NewEntries(new(Buffer).sortEntries(&s.accumulator))
+}
+
 // ResetKeys is Reset for about keyCount keys in the hash table. Until the next reset, use either Add or AddSparse.
 func (s *Sums) ResetKeys(keyCount int) { s.accumulator.reset(keyCount) }
 
