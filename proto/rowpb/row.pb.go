@@ -814,12 +814,12 @@ func (x *Segment) GetPages() [][]byte {
 	return nil
 }
 
-// Marker describes a segment.
+// Marker describes a segment. A query of a month decodes 43,200, so it has packed lists in place of small messages.
 type Marker struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Groups []*Group               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	Chunks []*Chunk               `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	Pages  []*Page                `protobuf:"bytes,3,rep,name=pages,proto3" json:"pages,omitempty"`
+	Chunks *Chunks                `protobuf:"bytes,2,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Pages  *Pages                 `protobuf:"bytes,3,opt,name=pages,proto3" json:"pages,omitempty"`
 	// As in Block.
 	RaisedWeights map[uint32]uint64 `protobuf:"bytes,4,rep,name=raised_weights,json=raisedWeights,proto3" json:"raised_weights,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -863,14 +863,14 @@ func (x *Marker) GetGroups() []*Group {
 	return nil
 }
 
-func (x *Marker) GetChunks() []*Chunk {
+func (x *Marker) GetChunks() *Chunks {
 	if x != nil {
 		return x.Chunks
 	}
 	return nil
 }
 
-func (x *Marker) GetPages() []*Page {
+func (x *Marker) GetPages() *Pages {
 	if x != nil {
 		return x.Pages
 	}
@@ -896,10 +896,11 @@ type Group struct {
 	Edges  []byte   `protobuf:"bytes,6,opt,name=edges,proto3" json:"edges,omitempty"`
 	Totals []uint64 `protobuf:"varint,7,rep,packed,name=totals,proto3" json:"totals,omitempty"`
 	// The plan's list of risen customers that the edges have applied unchanged, or 0, and its content if the leader knew that.
-	RiseId        uint32            `protobuf:"fixed32,8,opt,name=rise_id,json=riseId,proto3" json:"rise_id,omitempty"`
-	RisenWeights  map[uint32]uint64 `protobuf:"bytes,9,rep,name=risen_weights,json=risenWeights,proto3" json:"risen_weights,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RiseId         uint32   `protobuf:"fixed32,8,opt,name=rise_id,json=riseId,proto3" json:"rise_id,omitempty"`
+	RisenCustomers []uint32 `protobuf:"varint,9,rep,packed,name=risen_customers,json=risenCustomers,proto3" json:"risen_customers,omitempty"`
+	RisenWeights   []uint64 `protobuf:"varint,10,rep,packed,name=risen_weights,json=risenWeights,proto3" json:"risen_weights,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -988,38 +989,45 @@ func (x *Group) GetRiseId() uint32 {
 	return 0
 }
 
-func (x *Group) GetRisenWeights() map[uint32]uint64 {
+func (x *Group) GetRisenCustomers() []uint32 {
+	if x != nil {
+		return x.RisenCustomers
+	}
+	return nil
+}
+
+func (x *Group) GetRisenWeights() []uint64 {
 	if x != nil {
 		return x.RisenWeights
 	}
 	return nil
 }
 
-// Chunk describes the rows of one tier and one range of customers.
-type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tier          uint32                 `protobuf:"varint,1,opt,name=tier,proto3" json:"tier,omitempty"`
-	FirstCustomer uint32                 `protobuf:"varint,2,opt,name=first_customer,json=firstCustomer,proto3" json:"first_customer,omitempty"`
-	LastCustomer  uint32                 `protobuf:"varint,3,opt,name=last_customer,json=lastCustomer,proto3" json:"last_customer,omitempty"`
-	RowCount      uint32                 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// Chunks has an element in each list for each chunk, which is the rows of one tier and one range of customers.
+type Chunks struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Tiers          []uint32               `protobuf:"varint,1,rep,packed,name=tiers,proto3" json:"tiers,omitempty"`
+	FirstCustomers []uint32               `protobuf:"varint,2,rep,packed,name=first_customers,json=firstCustomers,proto3" json:"first_customers,omitempty"`
+	LastCustomers  []uint32               `protobuf:"varint,3,rep,packed,name=last_customers,json=lastCustomers,proto3" json:"last_customers,omitempty"`
+	RowCounts      []uint32               `protobuf:"varint,4,rep,packed,name=row_counts,json=rowCounts,proto3" json:"row_counts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
-func (x *Chunk) Reset() {
-	*x = Chunk{}
+func (x *Chunks) Reset() {
+	*x = Chunks{}
 	mi := &file_rowpb_row_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Chunk) String() string {
+func (x *Chunks) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Chunk) ProtoMessage() {}
+func (*Chunks) ProtoMessage() {}
 
-func (x *Chunk) ProtoReflect() protoreflect.Message {
+func (x *Chunks) ProtoReflect() protoreflect.Message {
 	mi := &file_rowpb_row_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1031,62 +1039,62 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
-func (*Chunk) Descriptor() ([]byte, []int) {
+// Deprecated: Use Chunks.ProtoReflect.Descriptor instead.
+func (*Chunks) Descriptor() ([]byte, []int) {
 	return file_rowpb_row_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Chunk) GetTier() uint32 {
+func (x *Chunks) GetTiers() []uint32 {
 	if x != nil {
-		return x.Tier
+		return x.Tiers
 	}
-	return 0
+	return nil
 }
 
-func (x *Chunk) GetFirstCustomer() uint32 {
+func (x *Chunks) GetFirstCustomers() []uint32 {
 	if x != nil {
-		return x.FirstCustomer
+		return x.FirstCustomers
 	}
-	return 0
+	return nil
 }
 
-func (x *Chunk) GetLastCustomer() uint32 {
+func (x *Chunks) GetLastCustomers() []uint32 {
 	if x != nil {
-		return x.LastCustomer
+		return x.LastCustomers
 	}
-	return 0
+	return nil
 }
 
-func (x *Chunk) GetRowCount() uint32 {
+func (x *Chunks) GetRowCounts() []uint32 {
 	if x != nil {
-		return x.RowCount
+		return x.RowCounts
 	}
-	return 0
+	return nil
 }
 
-// Page describes the frame with the sections of one range of edges.
-type Page struct {
+// Pages has an element in each list for each page, which is the frame with the sections of one range of edges.
+type Pages struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstEdge     uint32                 `protobuf:"varint,1,opt,name=first_edge,json=firstEdge,proto3" json:"first_edge,omitempty"`
-	LastEdge      uint32                 `protobuf:"varint,2,opt,name=last_edge,json=lastEdge,proto3" json:"last_edge,omitempty"`
+	FirstEdges    []uint32               `protobuf:"varint,1,rep,packed,name=first_edges,json=firstEdges,proto3" json:"first_edges,omitempty"`
+	LastEdges     []uint32               `protobuf:"varint,2,rep,packed,name=last_edges,json=lastEdges,proto3" json:"last_edges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Page) Reset() {
-	*x = Page{}
+func (x *Pages) Reset() {
+	*x = Pages{}
 	mi := &file_rowpb_row_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Page) String() string {
+func (x *Pages) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Page) ProtoMessage() {}
+func (*Pages) ProtoMessage() {}
 
-func (x *Page) ProtoReflect() protoreflect.Message {
+func (x *Pages) ProtoReflect() protoreflect.Message {
 	mi := &file_rowpb_row_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1098,23 +1106,23 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Page.ProtoReflect.Descriptor instead.
-func (*Page) Descriptor() ([]byte, []int) {
+// Deprecated: Use Pages.ProtoReflect.Descriptor instead.
+func (*Pages) Descriptor() ([]byte, []int) {
 	return file_rowpb_row_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Page) GetFirstEdge() uint32 {
+func (x *Pages) GetFirstEdges() []uint32 {
 	if x != nil {
-		return x.FirstEdge
+		return x.FirstEdges
 	}
-	return 0
+	return nil
 }
 
-func (x *Page) GetLastEdge() uint32 {
+func (x *Pages) GetLastEdges() []uint32 {
 	if x != nil {
-		return x.LastEdge
+		return x.LastEdges
 	}
-	return 0
+	return nil
 }
 
 // ExportPage has one shard's rows of the first epochs of an export.
@@ -1375,15 +1383,15 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\tdirection\x18\x02 \x01(\rR\tdirection\x120\n" +
 	"\x06marker\x18\x03 \x01(\v2\x18.sketchmon.row.v1.MarkerR\x06marker\x12\x16\n" +
 	"\x06chunks\x18\x04 \x03(\fR\x06chunks\x12\x14\n" +
-	"\x05pages\x18\x05 \x03(\fR\x05pages\"\xae\x02\n" +
+	"\x05pages\x18\x05 \x03(\fR\x05pages\"\xb0\x02\n" +
 	"\x06Marker\x12/\n" +
-	"\x06groups\x18\x01 \x03(\v2\x17.sketchmon.row.v1.GroupR\x06groups\x12/\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x17.sketchmon.row.v1.ChunkR\x06chunks\x12,\n" +
-	"\x05pages\x18\x03 \x03(\v2\x16.sketchmon.row.v1.PageR\x05pages\x12R\n" +
+	"\x06groups\x18\x01 \x03(\v2\x17.sketchmon.row.v1.GroupR\x06groups\x120\n" +
+	"\x06chunks\x18\x02 \x01(\v2\x18.sketchmon.row.v1.ChunksR\x06chunks\x12-\n" +
+	"\x05pages\x18\x03 \x01(\v2\x17.sketchmon.row.v1.PagesR\x05pages\x12R\n" +
 	"\x0eraised_weights\x18\x04 \x03(\v2+.sketchmon.row.v1.Marker.RaisedWeightsEntryR\rraisedWeights\x1a@\n" +
 	"\x12RaisedWeightsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd5\x02\n" +
 	"\x05Group\x12!\n" +
 	"\fepoch_offset\x18\x01 \x01(\rR\vepochOffset\x12.\n" +
 	"\x13customer_map_digest\x18\x02 \x01(\x06R\x11customerMapDigest\x12'\n" +
@@ -1392,20 +1400,21 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\vdegradation\x18\x05 \x01(\rR\vdegradation\x12\x14\n" +
 	"\x05edges\x18\x06 \x01(\fR\x05edges\x12\x16\n" +
 	"\x06totals\x18\a \x03(\x04R\x06totals\x12\x17\n" +
-	"\arise_id\x18\b \x01(\aR\x06riseId\x12N\n" +
-	"\rrisen_weights\x18\t \x03(\v2).sketchmon.row.v1.Group.RisenWeightsEntryR\frisenWeights\x1a?\n" +
-	"\x11RisenWeightsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
-	"\x05Chunk\x12\x12\n" +
-	"\x04tier\x18\x01 \x01(\rR\x04tier\x12%\n" +
-	"\x0efirst_customer\x18\x02 \x01(\rR\rfirstCustomer\x12#\n" +
-	"\rlast_customer\x18\x03 \x01(\rR\flastCustomer\x12\x1b\n" +
-	"\trow_count\x18\x04 \x01(\rR\browCount\"B\n" +
-	"\x04Page\x12\x1d\n" +
+	"\arise_id\x18\b \x01(\aR\x06riseId\x12'\n" +
+	"\x0frisen_customers\x18\t \x03(\rR\x0erisenCustomers\x12#\n" +
+	"\rrisen_weights\x18\n" +
+	" \x03(\x04R\frisenWeights\"\x8d\x01\n" +
+	"\x06Chunks\x12\x14\n" +
+	"\x05tiers\x18\x01 \x03(\rR\x05tiers\x12'\n" +
+	"\x0ffirst_customers\x18\x02 \x03(\rR\x0efirstCustomers\x12%\n" +
+	"\x0elast_customers\x18\x03 \x03(\rR\rlastCustomers\x12\x1d\n" +
 	"\n" +
-	"first_edge\x18\x01 \x01(\rR\tfirstEdge\x12\x1b\n" +
-	"\tlast_edge\x18\x02 \x01(\rR\blastEdge\"\xad\x02\n" +
+	"row_counts\x18\x04 \x03(\rR\trowCounts\"G\n" +
+	"\x05Pages\x12\x1f\n" +
+	"\vfirst_edges\x18\x01 \x03(\rR\n" +
+	"firstEdges\x12\x1d\n" +
+	"\n" +
+	"last_edges\x18\x02 \x03(\rR\tlastEdges\"\xad\x02\n" +
 	"\n" +
 	"ExportPage\x12\x1d\n" +
 	"\n" +
@@ -1438,7 +1447,7 @@ func file_rowpb_row_proto_rawDescGZIP() []byte {
 	return file_rowpb_row_proto_rawDescData
 }
 
-var file_rowpb_row_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_rowpb_row_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_rowpb_row_proto_goTypes = []any{
 	(*Plans)(nil),          // 0: sketchmon.row.v1.Plans
 	(*Plan)(nil),           // 1: sketchmon.row.v1.Plan
@@ -1454,15 +1463,14 @@ var file_rowpb_row_proto_goTypes = []any{
 	(*Segment)(nil),        // 11: sketchmon.row.v1.Segment
 	(*Marker)(nil),         // 12: sketchmon.row.v1.Marker
 	(*Group)(nil),          // 13: sketchmon.row.v1.Group
-	(*Chunk)(nil),          // 14: sketchmon.row.v1.Chunk
-	(*Page)(nil),           // 15: sketchmon.row.v1.Page
+	(*Chunks)(nil),         // 14: sketchmon.row.v1.Chunks
+	(*Pages)(nil),          // 15: sketchmon.row.v1.Pages
 	(*ExportPage)(nil),     // 16: sketchmon.row.v1.ExportPage
 	(*ExportBatch)(nil),    // 17: sketchmon.row.v1.ExportBatch
 	(*Gap)(nil),            // 18: sketchmon.row.v1.Gap
 	nil,                    // 19: sketchmon.row.v1.Block.RaisedWeightsEntry
 	nil,                    // 20: sketchmon.row.v1.Marker.RaisedWeightsEntry
-	nil,                    // 21: sketchmon.row.v1.Group.RisenWeightsEntry
-	nil,                    // 22: sketchmon.row.v1.ExportPage.InterfaceNamesEntry
+	nil,                    // 21: sketchmon.row.v1.ExportPage.InterfaceNamesEntry
 }
 var file_rowpb_row_proto_depIdxs = []int32{
 	1,  // 0: sketchmon.row.v1.Plans.directions:type_name -> sketchmon.row.v1.Plan
@@ -1476,18 +1484,17 @@ var file_rowpb_row_proto_depIdxs = []int32{
 	10, // 8: sketchmon.row.v1.Command.horizons:type_name -> sketchmon.row.v1.Horizons
 	12, // 9: sketchmon.row.v1.Segment.marker:type_name -> sketchmon.row.v1.Marker
 	13, // 10: sketchmon.row.v1.Marker.groups:type_name -> sketchmon.row.v1.Group
-	14, // 11: sketchmon.row.v1.Marker.chunks:type_name -> sketchmon.row.v1.Chunk
-	15, // 12: sketchmon.row.v1.Marker.pages:type_name -> sketchmon.row.v1.Page
+	14, // 11: sketchmon.row.v1.Marker.chunks:type_name -> sketchmon.row.v1.Chunks
+	15, // 12: sketchmon.row.v1.Marker.pages:type_name -> sketchmon.row.v1.Pages
 	20, // 13: sketchmon.row.v1.Marker.raised_weights:type_name -> sketchmon.row.v1.Marker.RaisedWeightsEntry
-	21, // 14: sketchmon.row.v1.Group.risen_weights:type_name -> sketchmon.row.v1.Group.RisenWeightsEntry
-	17, // 15: sketchmon.row.v1.ExportPage.batches:type_name -> sketchmon.row.v1.ExportBatch
-	18, // 16: sketchmon.row.v1.ExportPage.gaps:type_name -> sketchmon.row.v1.Gap
-	22, // 17: sketchmon.row.v1.ExportPage.interface_names:type_name -> sketchmon.row.v1.ExportPage.InterfaceNamesEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 14: sketchmon.row.v1.ExportPage.batches:type_name -> sketchmon.row.v1.ExportBatch
+	18, // 15: sketchmon.row.v1.ExportPage.gaps:type_name -> sketchmon.row.v1.Gap
+	21, // 16: sketchmon.row.v1.ExportPage.interface_names:type_name -> sketchmon.row.v1.ExportPage.InterfaceNamesEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_rowpb_row_proto_init() }
@@ -1501,7 +1508,7 @@ func file_rowpb_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowpb_row_proto_rawDesc), len(file_rowpb_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

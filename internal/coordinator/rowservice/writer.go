@@ -100,8 +100,8 @@ func (s *Service) commitSegments(ctx context.Context, command *rowpb.Command) er
 		return err
 	}
 	for _, segment := range command.GetSegments() {
-		for _, chunk := range segment.GetMarker().GetChunks() {
-			s.metrics.storedRows.Add(float64(chunk.GetRowCount()))
+		for _, rowCount := range segment.GetMarker().GetChunks().GetRowCounts() {
+			s.metrics.storedRows.Add(float64(rowCount))
 		}
 	}
 	return nil

@@ -88,7 +88,7 @@ func Apply(db pebble.Reader, batch *pebble.Batch, encoded []byte, mayStore func(
 		id, marker := segmentID{minute: traffic.Epoch(segment.GetMinute()), direction: traffic.Direction(segment.GetDirection())}, segment.GetMarker()
 		isRepeated := slices.ContainsFunc(ids, func(other segmentID) bool { return other.minute == id.minute && other.direction == id.direction })
 		if isRepeated || segment.GetMinute() < horizons.GetFirstMinute() || id.minute != samplerow.FindMinute(id.minute) || segment.GetDirection() >= traffic.DirectionCount ||
-			len(segment.GetChunks()) != len(marker.GetChunks()) || len(segment.GetPages()) != len(marker.GetPages()) {
+			!hasEqualLists(segment) {
 			return fmt.Errorf("%w: the segment of epoch %d is malformed, repeated or expired", ErrRefused, id.minute)
 		}
 		index, err := ReadIndex(db, id.minute, id.direction)
@@ -113,11 +113,22 @@ func Apply(db pebble.Reader, batch *pebble.Batch, encoded []byte, mayStore func(
 	return err
 }
 
+// hasEqualLists reports whether the lists of segment that share their indexes have equal lengths. Readers rely on that.
+func hasEqualLists(segment *rowpb.Segment) bool {
+	chunks, pages := segment.GetMarker().GetChunks(), segment.GetMarker().GetPages()
+	hasLength := func(length int, lists ...[]uint32) bool {
+		return !slices.ContainsFunc(lists, func(list []uint32) bool { return len(list) != length })
+	}
+	return hasLength(len(segment.GetChunks()), chunks.GetTiers(), chunks.GetFirstCustomers(), chunks.GetLastCustomers(), chunks.GetRowCounts()) &&
+		hasLength(len(segment.GetPages()), pages.GetFirstEdges(), pages.GetLastEdges()) &&
+		!slices.ContainsFunc(segment.GetMarker().GetGroups(), func(group *rowpb.Group) bool { return !hasLength(len(group.GetRisenWeights()), group.GetRisenCustomers()) })
+}
+
 func writeSegment(batch *pebble.Batch, id segmentID, segment *rowpb.Segment, horizons *rowpb.Horizons) error {
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(segment.GetMarker())
 	err = errors.Join(err, batch.Set(id.encodeKey(kindMarker), value, nil))
-	for index, chunk := range segment.GetMarker().GetChunks() {
-		if kind := selectChunkKind(chunk); id.minute >= selectHorizon(horizons, kind) {
+	for index, tier := range segment.GetMarker().GetChunks().GetTiers() {
+		if kind := selectChunkKind(tier); id.minute >= selectHorizon(horizons, kind) {
 			err = errors.Join(err, batch.Set(id.encodePartKey(kind, index), segment.GetChunks()[index], nil))
 		}
 	}

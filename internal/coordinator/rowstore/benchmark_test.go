@@ -58,7 +58,7 @@ func varySources(segment *rowpb.Segment, frames []samplerow.Frame, prefixes []ui
 		varied.Pages = make([][]byte, len(varied.Pages))
 	}
 	for index, rows := range frames {
-		if uint(segment.GetMarker().GetChunks()[index].GetTier()) < *firstStoredTier {
+		if uint(segment.GetMarker().GetChunks().GetTiers()[index]) < *firstStoredTier {
 			continue
 		}
 		rows = slices.Clone(rows)
@@ -85,8 +85,8 @@ func storeMinutes(b *testing.B, disk *fixture) {
 		b.Logf("%.0f rows take %.2f bytes each", cost.RowCount, (cost.FineBytes+cost.CoarseBytes)/cost.RowCount)
 	}
 	var frames []samplerow.Frame
-	for index, chunk := range segment.GetMarker().GetChunks() {
-		frames = append(frames, decodeChunk(b, segment.GetChunks()[index], int(chunk.GetRowCount())))
+	for index, rowCount := range segment.GetMarker().GetChunks().GetRowCounts() {
+		frames = append(frames, decodeChunk(b, segment.GetChunks()[index], int(rowCount)))
 	}
 	var prefixes []uint64
 	for edge := range f.workload.Edges {

@@ -139,8 +139,8 @@ type columnDecoder struct {
 	data        []byte
 	isMalformed bool
 	bins        [1 << 8]bin
-	// entries is indexed by the next maxCodeLength bits of the codes.
-	entries [1 << maxCodeLength]struct{ codeLength, binIndex uint8 }
+	// entries is indexed by the next maxCodeLength bits of the codes. It has the bin's index in the high byte, and its codeLength in the low one.
+	entries [1 << maxCodeLength]uint16
 	runs    [2][maxBlockRowCount]uint64
 }
 
@@ -251,7 +251,7 @@ func (d *columnDecoder) readBins(values []uint64) {
 	default:
 		for index := range values {
 			entry := d.entries[uint8(loadBits(codes, codeBitCount))]
-			values[index], codeBitCount = uint64(entry.binIndex), codeBitCount+uint(entry.codeLength)
+			values[index], codeBitCount = uint64(entry>>8), codeBitCount+uint(uint8(entry))
 		}
 		offsetBitCount = d.addWideOffsets(values, offsets)
 	}
@@ -266,8 +266,9 @@ func (d *columnDecoder) buildEntries(bins []bin) (isValid bool) {
 		return false
 	}
 	for index, b := range bins {
-		for code := int(b.code); code < len(d.entries); code += 1 << b.codeLength {
-			d.entries[code].codeLength, d.entries[code].binIndex = b.codeLength, uint8(index)
+		entry, step := uint16(index)<<8|uint16(b.codeLength), uint(1)<<b.codeLength
+		for code := uint(b.code); code < uint(len(d.entries)); code += step {
+			d.entries[code] = entry
 		}
 	}
 	return true
@@ -288,9 +289,9 @@ func (d *columnDecoder) readValues(values []uint64, codes, offsets []byte) (code
 	for len(values) > 0 {
 		group, word := values[:min(len(values), minLoadedBitCount/maxCodeLength)], loadBits(codes, codePosition)
 		for index := range group {
-			entry := &d.entries[uint8(word)]
-			word, codePosition = word>>(entry.codeLength%64), codePosition+uint(entry.codeLength)
-			b := &d.bins[entry.binIndex]
+			entry := d.entries[uint8(word)]
+			word, codePosition = word>>(entry%64), codePosition+uint(uint8(entry))
+			b := &d.bins[entry>>8]
 			group[index] = b.lowest + loadBits(offsets, offsetPosition)&(1<<(b.width%64)-1)
 			offsetPosition += uint(b.width)
 		}

@@ -201,10 +201,9 @@ func (s *Selection) chooseTier(ctx context.Context, q Query) (tier int, _ error)
 	// These are the sums over each tier and the coarser ones.
 	var costs, rowCounts [samplerow.TierCount]float64
 	for chunk := range s.scanChunks(q.Filter, 0) {
-		described := chunk.describe()
-		for including := range min(described.GetTier()+1, samplerow.TierCount) {
-			costs[including] += float64(max(described.GetRowCount(), minChunkCost))
-			rowCounts[including] += float64(described.GetRowCount())
+		for including := range min(chunk.getTier()+1, samplerow.TierCount) {
+			costs[including] += float64(max(chunk.getRowCount(), minChunkCost))
+			rowCounts[including] += float64(chunk.getRowCount())
 		}
 	}
 	for tier < coarsestTier && costs[tier] > q.CostShare*maxScannedRowCount {

@@ -58,8 +58,8 @@ func decodeMarkerKey(key []byte) segmentID {
 	return segmentID{traffic.Epoch(binary.BigEndian.Uint64(key[2:])), traffic.Direction(key[10]), binary.BigEndian.Uint32(key[11:])}
 }
 
-func selectChunkKind(chunk *rowpb.Chunk) byte {
-	if chunk.GetTier() == 0 {
+func selectChunkKind(tier uint32) byte {
+	if tier == 0 {
 		return kindFineChunk
 	}
 	return kindCoarseChunk
@@ -161,8 +161,8 @@ func scanMarkers(db pebble.Reader, direction traffic.Direction, first, end traff
 func LimitEpochs(db pebble.Reader, direction traffic.Direction, first, last traffic.Epoch, maxRowCount int) (traffic.Epoch, error) {
 	rowCount := 0
 	err := scanMarkers(db, direction, samplerow.FindMinute(first), last+1, func(id segmentID, marker *rowpb.Marker) error {
-		for _, chunk := range marker.GetChunks() {
-			rowCount += int(chunk.GetRowCount())
+		for _, count := range marker.GetChunks().GetRowCounts() {
+			rowCount += int(count)
 		}
 		if rowCount >= maxRowCount {
 			last = min(last, id.minute+samplerow.MinuteEpochCount-1)

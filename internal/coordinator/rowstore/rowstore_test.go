@@ -122,7 +122,10 @@ func TestEachEdgeEpochIsStoredOnce(t *testing.T) {
 	}
 	testkit.RequireNoError(t, f.storeBlocks(firstMinute, newBlocks(1, 0, 1)))
 	repeated, _ := f.buildSegment(firstMinute, newBlocks(1, 3))
+	uneven, _ := f.buildSegment(firstMinute, newBlocks(1, 4))
+	uneven.Marker.Chunks.RowCounts = nil
 	for name, err := range map[string]error{
+		"lists of unequal lengths":     f.apply(&rowpb.Command{Segments: []*rowpb.Segment{uneven}}),
 		"an overlapping segment":       f.storeBlocks(firstMinute, newBlocks(1, 1, 2)),
 		"another shard's edge":         f.storeBlocks(firstMinute, newBlocks(foreignEdge, 0)),
 		"a segment twice in a command": f.apply(&rowpb.Command{Segments: []*rowpb.Segment{repeated, repeated}}),

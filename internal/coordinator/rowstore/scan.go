@@ -10,7 +10,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
-	"github.com/rivermark/sketchmon/proto/rowpb"
 )
 
 // chunkReference is one chunk that a scan reads.
@@ -19,7 +18,9 @@ type chunkReference struct {
 	index   int
 }
 
-func (c chunkReference) describe() *rowpb.Chunk { return c.segment.chunks[c.index] }
+func (c chunkReference) getTier() uint32 { return c.segment.chunks.GetTiers()[c.index] }
+
+func (c chunkReference) getRowCount() int { return int(c.segment.chunks.GetRowCounts()[c.index]) }
 
 // encloseCustomers returns the customers that a row which filter selects can have.
 func encloseCustomers(filter traffic.Filter) traffic.ValueRange {
@@ -38,9 +39,9 @@ func (s *Selection) scanChunks(filter traffic.Filter, tier int) iter.Seq[chunkRe
 	return func(yield func(chunkReference) bool) {
 		for position := range s.segments {
 			segment := &s.segments[position]
-			for index, chunk := range segment.chunks {
-				isSelected := int(chunk.GetTier()) >= max(tier, segment.minTier) &&
-					uint64(chunk.GetFirstCustomer()) <= customers.Last.Low && customers.First.Low <= uint64(chunk.GetLastCustomer())
+			firsts, lasts := segment.chunks.GetFirstCustomers(), segment.chunks.GetLastCustomers()
+			for index, chunkTier := range segment.chunks.GetTiers() {
+				isSelected := int(chunkTier) >= max(tier, segment.minTier) && uint64(firsts[index]) <= customers.Last.Low && customers.First.Low <= uint64(lasts[index])
 				if isSelected && !yield(chunkReference{segment, index}) {
 					return
 				}
@@ -119,10 +120,10 @@ type chunkScanner struct {
 func (s *chunkScanner) readChunks(chunks []chunkReference) error {
 	customers := encloseCustomers(s.filter)
 	for _, chunk := range chunks {
-		segment, described := chunk.segment, chunk.describe()
+		segment := chunk.segment
 		s.batch.Minute, s.batch.Rows, s.batch.Tier = segment.id.minute, s.blocks.rows, max(s.tier, segment.minTier)
-		err := s.parts.visitPart(segment.id, selectChunkKind(described), chunk.index, func(value []byte) error {
-			return s.blocks.visitBlocks(value, int(described.GetRowCount()), customers, func() error { return s.readBlock(segment) })
+		err := s.parts.visitPart(segment.id, selectChunkKind(chunk.getTier()), chunk.index, func(value []byte) error {
+			return s.blocks.visitBlocks(value, chunk.getRowCount(), customers, func() error { return s.readBlock(segment) })
 		})
 		if err != nil {
 			return err

@@ -37,7 +37,7 @@ type Builder struct {
 
 // NewBuilder returns the builder of an empty segment, with memory for rowCount rows.
 func NewBuilder(minute traffic.Epoch, direction traffic.Direction, rowCount int) *Builder {
-	b := &Builder{minute: minute, direction: direction, rows: samplerow.RowLayout.NewFrame(), marker: &rowpb.Marker{}}
+	b := &Builder{minute: minute, direction: direction, rows: samplerow.RowLayout.NewFrame(), marker: &rowpb.Marker{Chunks: &rowpb.Chunks{}, Pages: &rowpb.Pages{}}}
 	for column := range b.rows {
 		b.rows[column] = make([]uint64, 0, rowCount)
 	}
@@ -96,10 +96,9 @@ func (b *Builder) Build(random *rand.Rand) (_ *rowpb.Segment, cost samplerow.Cos
 		b.rows = b.rows.SliceElements(len(indexes), b.rows.Len())
 		for first, end := range divideRows(len(indexes), maxChunkRowCount) {
 			rows := tierRows.SliceElements(first, end)
-			customers := rows[samplerow.RowCustomer]
-			b.marker.Chunks = append(b.marker.Chunks, &rowpb.Chunk{
-				Tier: uint32(tier), FirstCustomer: uint32(customers[0]), LastCustomer: uint32(customers[len(customers)-1]), RowCount: uint32(len(customers)),
-			})
+			chunks, customers := b.marker.Chunks, rows[samplerow.RowCustomer]
+			chunks.Tiers, chunks.RowCounts = append(chunks.Tiers, uint32(tier)), append(chunks.RowCounts, uint32(len(customers)))
+			chunks.FirstCustomers, chunks.LastCustomers = append(chunks.FirstCustomers, uint32(customers[0])), append(chunks.LastCustomers, uint32(customers[len(customers)-1]))
 			encoded := encodeChunk(rows)
 			segment.Chunks = append(segment.Chunks, encoded)
 			if tier == 0 {
@@ -113,7 +112,8 @@ func (b *Builder) Build(random *rand.Rand) (_ *rowpb.Segment, cost samplerow.Cos
 		return cmp.Or(cmp.Compare(a.Edge, b.Edge), cmp.Compare(a.EpochOffset, b.EpochOffset))
 	})
 	for sections := range slices.Chunk(b.sections, maxPageSectionCount) {
-		b.marker.Pages = append(b.marker.Pages, &rowpb.Page{FirstEdge: uint32(sections[0].Edge), LastEdge: uint32(sections[len(sections)-1].Edge)})
+		pages := b.marker.Pages
+		pages.FirstEdges, pages.LastEdges = append(pages.FirstEdges, uint32(sections[0].Edge)), append(pages.LastEdges, uint32(sections[len(sections)-1].Edge))
 		page := samplerow.EncodeSections(sections)
 		segment.Pages = append(segment.Pages, page)
 		cost.CoarseBytes += float64(len(page) + keyBytes)
@@ -149,7 +149,10 @@ func (b *Builder) addGroups() error {
 			TableId: key.TableID, Degradation: uint32(key.Degradation), Edges: edges, Totals: sums[key].totals[:], RiseId: key.RiseID,
 		})
 		if b.FindRises != nil {
-			b.marker.Groups[len(b.marker.Groups)-1].RisenWeights = b.FindRises(key.RiseID)
+			group, weights := b.marker.Groups[len(b.marker.Groups)-1], b.FindRises(key.RiseID)
+			for _, customer := range slices.Sorted(maps.Keys(weights)) {
+				group.RisenCustomers, group.RisenWeights = append(group.RisenCustomers, customer), append(group.RisenWeights, weights[customer])
+			}
 		}
 	}
 	return nil

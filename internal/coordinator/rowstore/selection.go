@@ -93,7 +93,7 @@ type limitsKey struct {
 
 type selectedSegment struct {
 	id     segmentID
-	chunks []*rowpb.Chunk
+	chunks *rowpb.Chunks
 	// minTier is the lowest that is retained.
 	minTier int
 	// edges has the counted edges by epoch offset. It is nil if all the segment's rows count.

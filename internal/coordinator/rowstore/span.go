@@ -83,11 +83,15 @@ type storedSegment struct {
 	marker *rowpb.Marker
 }
 
-// newLimits returns the limits of some of the segment's sections, which have riseID.
-func (s storedSegment) newLimits(totals *samplerow.Totals, riseID uint32) *samplerow.Limits {
-	limits := &samplerow.Limits{Totals: *totals, RaisedWeights: s.marker.GetRaisedWeights()}
-	if index := slices.IndexFunc(s.marker.GetGroups(), func(group *rowpb.Group) bool { return group.GetRiseId() == riseID }); index >= 0 {
-		limits.RisenWeights = s.marker.GetGroups()[index].GetRisenWeights()
+// newLimits returns the limits of some sections of segment, which have riseID.
+func (r *spanReader) newLimits(segment storedSegment, totals *samplerow.Totals, riseID uint32) *samplerow.Limits {
+	limits, groups := &samplerow.Limits{Totals: *totals, RaisedWeights: segment.marker.GetRaisedWeights()}, segment.marker.GetGroups()
+	// A rise lowers only the weight of a key that names its customer.
+	if index := slices.IndexFunc(groups, func(group *rowpb.Group) bool { return group.GetRiseId() == riseID }); index >= 0 && r.scope.Fields.Contains(traffic.Customer) {
+		limits.RisenWeights = make(map[uint32]uint64, len(groups[index].GetRisenCustomers()))
+		for position, customer := range groups[index].GetRisenCustomers() {
+			limits.RisenWeights[customer] = groups[index].GetRisenWeights()[position]
+		}
 	}
 	return limits
 }
@@ -214,7 +218,7 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 		var totals samplerow.Totals
 		copy(totals[:], group.GetTotals())
 		r.Totals.Add(&totals)
-		r.addLimits(limitsKey{group.GetTableId(), selected.minTier}, segment.newLimits(&totals, group.GetRiseId()))
+		r.addLimits(limitsKey{group.GetTableId(), selected.minTier}, r.newLimits(segment, &totals, group.GetRiseId()))
 	}
 	if !isWhole {
 		if r.selectedEdges == nil || *r.selectedEdges != counted {
@@ -268,7 +272,7 @@ func (r *spanReader) sumPages(segment storedSegment, edges *epochEdges, minTier 
 	}
 	for key, sum := range sums {
 		r.Totals.Add(sum)
-		r.addLimits(limitsKey{key.tableID, minTier}, segment.newLimits(sum, key.riseID))
+		r.addLimits(limitsKey{key.tableID, minTier}, r.newLimits(segment, sum, key.riseID))
 	}
 	return nil
 }
@@ -278,9 +282,10 @@ func (r *spanReader) sumPages(segment storedSegment, edges *epochEdges, minTier 
 func (s *Selection) visitSections(
 	segment storedSegment, edges *epochEdges, buffer *[]samplerow.Section, visit func(*samplerow.Section),
 ) (decodedCount int, _ error) {
-	for index, page := range segment.marker.GetPages() {
+	pages := segment.marker.GetPages()
+	for index, firstEdge := range pages.GetFirstEdges() {
 		isNeeded := slices.ContainsFunc(edges[:], func(ids *roaring.Bitmap) bool {
-			return ids != nil && ids.IntersectsWithInterval(uint64(page.GetFirstEdge()), uint64(page.GetLastEdge())+1)
+			return ids != nil && ids.IntersectsWithInterval(uint64(firstEdge), uint64(pages.GetLastEdges()[index])+1)
 		})
 		if !isNeeded {
 			continue
