@@ -3,6 +3,7 @@ package history
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/stats/interval"
@@ -121,6 +122,31 @@ func TestEveryPushedKeyFitsAPackedBlock(t *testing.T) {
 	for _, dimension := range traffic.PushableDimensions() {
 		if limit := sketch.FindKind(traffic.SketchKeyed).KeyLimit(dimension); limit.Value>>(64-packedFlagBitCount) != 0 {
 			t.Errorf("%s has values up to %d", dimension, limit.Value)
+		}
+	}
+}
+
+// A read of all keys never calls decodeUnroundedRun, since their last group is the highest.
+func TestUnroundedBlockHasTheSameEntriesUpToAnyKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 500 {
+		source, key := &table{}, traffic.Key{}
+		for range 1 + random.IntN(blockEntryCount) {
+			key.Value += 1 + random.Uint64N(1<<random.IntN(6))
+			// An exact count stays long.
+			ratio := math.Pow(2, -26*random.Float64()) * float64(min(random.IntN(20), 1))
+			source.entries = append(source.entries, summary.Entry{Key: key, Counts: makeCounts(1e6*random.Float64(), ratio, 800, 2)})
+		}
+		block := source.encodeBlock(&blockBuffer{}, 0, len(source.entries), randomSequence(random.Uint64()), packAll)
+		all, actual := make([]item, blockEntryCount), make([]item, blockEntryCount)
+		count, err := decodeBlock(all, block, threshold{}, allKeys.Last)
+		testkit.RequireNoError(t, err)
+		last := traffic.Key{Value: random.Uint64N(key.Value + 10)}
+		if index := slices.IndexFunc(all[:count], func(decoded item) bool { return decoded.Key.Value >= last.Value }); index >= 0 {
+			count = index + 1
+		}
+		if actualCount, err := decodeBlock(actual, block, threshold{}, last); err != nil || !slices.Equal(actual[:actualCount], all[:count]) {
+			t.Fatalf("up to %v, the block has %v and the error %v, expected %v", last, actual[:actualCount], err, all[:count])
 		}
 	}
 }

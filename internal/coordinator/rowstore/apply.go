@@ -121,7 +121,9 @@ func hasEqualLists(segment *rowpb.Segment) bool {
 	}
 	return hasLength(len(segment.GetChunks()), chunks.GetTiers(), chunks.GetFirstCustomers(), chunks.GetLastCustomers(), chunks.GetRowCounts()) &&
 		hasLength(len(segment.GetPages()), pages.GetFirstEdges(), pages.GetLastEdges()) &&
-		!slices.ContainsFunc(segment.GetMarker().GetGroups(), func(group *rowpb.Group) bool { return !hasLength(len(group.GetRisenWeights()), group.GetRisenCustomers()) })
+		!slices.ContainsFunc(segment.GetMarker().GetGroups(), func(group *rowpb.Group) bool {
+			return !hasLength(len(group.GetRisenWeights()), group.GetRisenCustomers())
+		})
 }
 
 func writeSegment(batch *pebble.Batch, id segmentID, segment *rowpb.Segment, horizons *rowpb.Horizons) error {

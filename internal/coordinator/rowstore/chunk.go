@@ -20,7 +20,10 @@ const maxBlockRowCount = 1 << 10
 func divideRows(rowCount, maxCount int) iter.Seq2[int, int] {
 	return func(yield func(first, end int) bool) {
 		partCount := (rowCount + maxCount - 1) / maxCount
-		for part := 0; part < partCount && yield(part*rowCount/partCount, (part+1)*rowCount/partCount); part++ {
+		for part := range partCount {
+			if !yield(part*rowCount/partCount, (part+1)*rowCount/partCount) {
+				return
+			}
 		}
 	}
 }
