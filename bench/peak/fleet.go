@@ -49,7 +49,10 @@ func newFleet(running *cluster.Cluster) (*fleet, error) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(config.Authority))
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 1000}
-	return &fleet{running, &http.Client{Transport: transport, Timeout: 15 * time.Second}, config.Token, make([]atomic.Bool, len(running.Coordinators)), map[int]float64{}}, err
+	return &fleet{
+		Cluster: running, http: &http.Client{Transport: transport, Timeout: 15 * time.Second}, token: config.Token,
+		isKilled: make([]atomic.Bool, len(running.Coordinators)), cpuSeconds: map[int]float64{},
+	}, err
 }
 
 // call returns the body of a reply with status 200, from the coordinator at index or the next one that runs.

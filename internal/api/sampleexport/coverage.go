@@ -48,7 +48,9 @@ func WriteCoverage(output io.Writer, coverage *api.SampleCoverage) error {
 		rows = append(rows, coverageRow{StartTime: coverage.Start, EndTime: coverage.End, Reason: "unmapped_customers", HasRows: true})
 	}
 	for _, gap := range coverage.Gaps {
-		rows = append(rows, coverageRow{gap.Edge, gap.Start, gap.End, string(gap.Reason), gap.Reason.IsDegradation()})
+		rows = append(rows, coverageRow{
+			Edge: gap.Edge, StartTime: gap.Start, EndTime: gap.End, Reason: string(gap.Reason), HasRows: gap.Reason.IsDegradation(),
+		})
 	}
 	return parquet.Write(output, rows, parquet.Compression(&parquet.Zstd))
 }

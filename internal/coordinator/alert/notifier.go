@@ -113,7 +113,7 @@ func (m *Manager) DeliverTo(ctx context.Context, index int, now time.Time) error
 	if err != nil {
 		err = fmt.Errorf("alertmanagers[%d] %w", index, err)
 	}
-	m.delivered[index].Store(&delivery{state, evidenceVersion, now, err, last.extendSent(state, accepted)})
+	m.delivered[index].Store(&delivery{state: state, evidenceVersion: evidenceVersion, time: now, err: err, sent: last.extendSent(state, accepted)})
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,10 @@ type resolutionKey struct {
 }
 
 func (a Alert) buildResolutionKey() resolutionKey {
-	return resolutionKey{a.Rule, a.FormatSubject(), a.Since.UnixNano(), a.ResolvedAt.UnixNano(), a.IsLate(), a.IsLoss()}
+	return resolutionKey{
+		rule: a.Rule, key: a.FormatSubject(), since: a.Since.UnixNano(), resolvedAt: a.ResolvedAt.UnixNano(), isLate: a.IsLate(),
+		isLoss: a.IsLoss(),
+	}
 }
 
 // dropResolved drops the resolutions in sent that are past their retention, or beyond the newest maxResolvedCount.

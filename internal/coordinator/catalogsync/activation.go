@@ -66,7 +66,7 @@ func (s *Syncer) waitForPolls(ctx context.Context, plan activationPlan, members 
 			calls.Go(func() {
 				for isWaiting := true; isWaiting; {
 					report, _ := s.callMember(surveyed).ReportStatus(ctx, &emptypb.Empty{}) // A member that is down refuses no command.
-					isWaiting = slices.ContainsFunc(report.GetSilentShards(), isPlanned) && wait.Sleep(ctx, copyInterval)
+					isWaiting = slices.ContainsFunc(report.GetSilentShards(), isPlanned) && wait.Sleep(ctx, syncInterval)
 				}
 			})
 		}
@@ -169,7 +169,7 @@ func (s *Syncer) AdoptCatalog(ctx context.Context, request *peerpb.Adoption) (*e
 	case s.shard == catalog.FirstShard && state.Recovery == nil:
 		return nil, newConflict("the first shard is active, and lacks version %d of the catalog", request.Version)
 	}
-	if err := s.copyChanges(ctx, s.peers.CallForActivation(request.Address, &request.Generation), true); err != nil {
+	if err := s.syncChanges(ctx, s.peers.CallForActivation(request.Address, &request.Generation), true); err != nil {
 		return nil, err
 	}
 	if current := s.store.State().Catalog; !current.HasVersion(request.Version) {

@@ -15,7 +15,7 @@ func (s *Syncer) CommitAlertRules(ctx context.Context, prepare func(newest catal
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		_ = s.waitForCopies(ctx, current.Version(), current.ShardNumbers()) // After a failure, FollowFirstShard delivers the change.
+		_ = s.waitForSyncs(ctx, current.Version(), current.ShardNumbers()) // After a failure, FollowFirstShard delivers the change.
 	}
 	return err
 }

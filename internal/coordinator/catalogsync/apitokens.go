@@ -130,7 +130,7 @@ func (a *Admin) RevokeToken(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	if err := a.syncer.waitForAllCopies(ctx); err != nil {
+	if err := a.syncer.waitForAllSyncs(ctx); err != nil {
 		return errortype.Errorf(errortype.ErrShardUnconfirmed, "the revocation is stored, but a shard accepts the token until it has copied that: %w", err)
 	}
 	return nil

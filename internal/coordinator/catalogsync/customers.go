@@ -166,7 +166,7 @@ func (a *Admin) describeSilentOwners(ctx context.Context, current *catalog.Catal
 	owners := slices.DeleteFunc(current.ShardNumbers(), func(number int) bool { return len(current.ListRegions(number)) == 0 })
 	ctx, cancel := context.WithTimeout(ctx, member.RemoteTimeout)
 	defer cancel()
-	if err := a.syncer.waitForCopies(ctx, current.Version(), owners); err != nil {
+	if err := a.syncer.waitForSyncs(ctx, current.Version(), owners); err != nil {
 		return fmt.Sprintf("would leave a shard's counts by customer missing until it returns, because %v", err)
 	}
 	return ""

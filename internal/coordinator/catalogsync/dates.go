@@ -114,7 +114,7 @@ func (a *Admin) CommitDates(ctx context.Context, request peercall.Change[api.Dat
 			break
 		}
 	}
-	if err := a.syncer.waitForCopies(ctx, corrected.Version(), owners); err != nil {
+	if err := a.syncer.waitForSyncs(ctx, corrected.Version(), owners); err != nil {
 		return nil, errortype.Errorf(errortype.ErrShardUnconfirmed, "the correction is stored; repeat the call with the time %s, because %w", timeText, err)
 	}
 	return &emptypb.Empty{}, nil

@@ -62,7 +62,7 @@ func (s *Syncer) addPendingDeparture(ctx context.Context, departure catalog.Depa
 // ForwardRosterChanges makes the leader send the pending departures, joins and delayed ends to the first shard, until ctx ends.
 // A departure goes first, because it may free the name of a join.
 func (s *Syncer) ForwardRosterChanges(ctx context.Context) {
-	s.tasks.RepeatOnChange(ctx, "forward departures and joins", copyInterval, copyTimeout, func(ctx context.Context) error {
+	s.tasks.RepeatOnChange(ctx, "forward departures and joins", syncInterval, syncTimeout, func(ctx context.Context) error {
 		if !s.replica.IsLeader() {
 			return nil
 		}

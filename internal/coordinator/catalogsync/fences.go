@@ -106,13 +106,13 @@ func (s *Syncer) finishRemovals(ctx context.Context, fenced *catalog.Catalog, fe
 }
 
 // resolveFences makes the first shard's leader finish the pending removals, and lift each other fence after
-// fenceLifetime, until ctx ends. All leaves of one copyInterval so share their second change.
+// fenceLifetime, until ctx ends. All leaves of one syncInterval so share their second change.
 func (s *Syncer) resolveFences(ctx context.Context) {
 	if s.shard != catalog.FirstShard {
 		return
 	}
 	firstSeenTimes := map[uint64]time.Time{}
-	s.tasks.RepeatOnChange(ctx, "finish removals", copyInterval, copyTimeout, func(ctx context.Context) error {
+	s.tasks.RepeatOnChange(ctx, "finish removals", syncInterval, syncTimeout, func(ctx context.Context) error {
 		current, previousTimes := s.store.State().Catalog, maps.Clone(firstSeenTimes)
 		if clear(firstSeenTimes); !s.replica.IsLeader() {
 			return nil

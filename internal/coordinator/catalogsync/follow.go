@@ -25,13 +25,13 @@ func (s *Syncer) FollowFirstShard(ctx context.Context) {
 		return
 	}
 	first := s.peers.CallShard(catalog.FirstShard)
-	s.tasks.RepeatAsLeader(ctx, "copy the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
+	s.tasks.RepeatAsLeader(ctx, "copy the catalog", syncInterval, syncTimeout, func(ctx context.Context) error {
 		if !s.replica.IsLeader() || s.replica.IsCopy() {
-			s.recordCopy(nil)
+			s.recordSync(nil)
 			return nil
 		}
-		err := s.copyCatalog(ctx, first)
-		if s.recordCopy(err); err == nil {
+		err := s.syncCatalog(ctx, first)
+		if s.recordSync(err); err == nil {
 			err = s.storeRefresh(ctx)
 		}
 		if err != nil {
@@ -48,27 +48,27 @@ func (s *Syncer) FollowFirstShard(ctx context.Context) {
 // minFailureDuration exceeds an election on the first shard.
 const minFailureDuration = 5 * time.Second
 
-// copyFailure is the last error of the copies that have failed since start.
-type copyFailure struct {
+// syncFailure is the last error of the copies that have failed since start.
+type syncFailure struct {
 	start time.Time
 	err   error
 }
 
-func (s *Syncer) recordCopy(err error) {
+func (s *Syncer) recordSync(err error) {
 	if err == nil {
-		s.copyFailure.Store(nil)
+		s.syncFailure.Store(nil)
 		return
 	}
-	failure := &copyFailure{s.clock.ReadLocalClock(), err}
-	if previous := s.copyFailure.Load(); previous != nil {
+	failure := &syncFailure{s.clock.ReadLocalClock(), err}
+	if previous := s.syncFailure.Load(); previous != nil {
 		failure.start = previous.start
 	}
-	s.copyFailure.Store(failure)
+	s.syncFailure.Store(failure)
 }
 
-// DescribeCopyFailure returns why this leader has been unable to copy the first shard's catalog for minFailureDuration, or "".
-func (s *Syncer) DescribeCopyFailure() string {
-	if failure := s.copyFailure.Load(); failure != nil && s.clock.ReadLocalClock().Sub(failure.start) >= minFailureDuration {
+// DescribeSyncFailure returns why this leader has been unable to copy the first shard's catalog for minFailureDuration, or "".
+func (s *Syncer) DescribeSyncFailure() string {
+	if failure := s.syncFailure.Load(); failure != nil && s.clock.ReadLocalClock().Sub(failure.start) >= minFailureDuration {
 		return failure.err.Error()
 	}
 	return ""
@@ -95,21 +95,21 @@ func (s *Syncer) commitEverywhere(ctx context.Context, method string, request, r
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	_ = s.waitForAllCopies(ctx) // The change is committed, and after a failure FollowFirstShard delivers it.
+	_ = s.waitForAllSyncs(ctx) // The change is committed, and after a failure FollowFirstShard delivers it.
 	return nil
 }
 
-// waitForAllCopies is waitForCopies for every shard and the first shard's current version.
-func (s *Syncer) waitForAllCopies(ctx context.Context) error {
+// waitForAllSyncs is waitForSyncs for every shard and the first shard's current version.
+func (s *Syncer) waitForAllSyncs(ctx context.Context) error {
 	newest, err := s.peers.CallShard(catalog.FirstShard).ReadCatalogVersion(ctx, &emptypb.Empty{})
 	if err != nil {
 		return err
 	}
-	return s.waitForCopies(ctx, newest.Version, s.store.State().Catalog.ShardNumbers())
+	return s.waitForSyncs(ctx, newest.Version, s.store.State().Catalog.ShardNumbers())
 }
 
-// waitForCopies returns once the shards with the given numbers have the first shard's catalog of version.
-func (s *Syncer) waitForCopies(ctx context.Context, version uint64, numbers []int) error {
+// waitForSyncs returns once the shards with the given numbers have the first shard's catalog of version.
+func (s *Syncer) waitForSyncs(ctx context.Context, version uint64, numbers []int) error {
 	sender := &peerpb.Sender{Shard: catalog.FirstShard, CatalogVersion: version}
 	var calls errgroup.Group
 	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {

@@ -68,7 +68,7 @@ func (s *Syncer) announceArrivals(ctx context.Context, current *catalog.Catalog,
 	if current, err = s.commitChange(ctx, anyVersion, func(*catalog.Catalog) (catalog.Change, error) { return change, nil }); err != nil {
 		return 0, err
 	}
-	if err := s.waitForCopies(ctx, current.Version(), current.ShardNumbers()); err != nil {
+	if err := s.waitForSyncs(ctx, current.Version(), current.ShardNumbers()); err != nil {
 		return 0, errortype.Errorf(errortype.ErrShardUnconfirmed, "an earlier start needs every shard, and %w", err)
 	}
 	return current.Announcement().LastChangeEpoch, nil
@@ -100,8 +100,8 @@ func (a *Admin) AwaitCatalog(ctx context.Context) error {
 func (s *Syncer) waitForStaleRefreshes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, traffic.EpochDuration)
 	defer cancel()
-	for len(s.store.State().Catalog.ShardNumbers()) > 1 && ctx.Err() == nil && s.waitForAllCopies(ctx) != nil {
-		wait.Sleep(ctx, copyInterval)
+	for len(s.store.State().Catalog.ShardNumbers()) > 1 && ctx.Err() == nil && s.waitForAllSyncs(ctx) != nil {
+		wait.Sleep(ctx, syncInterval)
 	}
 }
 

@@ -17,9 +17,9 @@ var errCatalogUnconfirmed = errors.New("the first shard has not confirmed this s
 func (s *Syncer) MaintainCatalog(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.runSlowCopies(ctx) })
+	tasks.Go(func() { s.runSlowSyncs(ctx) })
 	tasks.Go(func() { s.resolveFences(ctx) })
-	s.tasks.RepeatOnChange(ctx, "maintain the catalog", copyInterval, copyTimeout, func(ctx context.Context) error {
+	s.tasks.RepeatOnChange(ctx, "maintain the catalog", syncInterval, syncTimeout, func(ctx context.Context) error {
 		_, err := s.customers.LoadNewest()
 		if s.replica.IsCopy() {
 			return errors.Join(err, s.activity.PersistRetirement(ctx))
@@ -32,7 +32,7 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 			return err
 		}
 		if source := s.chooseCatalogSource(); source != s.shard && s.shard != catalog.FirstShard {
-			err = errors.Join(err, s.copyCatalog(ctx, s.peers.CallShard(source)))
+			err = errors.Join(err, s.syncCatalog(ctx, s.peers.CallShard(source)))
 		}
 		err = errors.Join(err, s.raiseFeatureVersions(ctx))
 		if s.shard == catalog.FirstShard {

@@ -55,7 +55,7 @@ func (a *Admin) CommitConfirmation(ctx context.Context, request peercall.Change[
 	if _, isUnconfirmed := checked.UnconfirmedEpoch(); !isUnconfirmed {
 		return &emptypb.Empty{}, nil
 	}
-	if err := a.syncer.waitForCopies(ctx, checked.Version(), checked.ShardNumbers()); err != nil {
+	if err := a.syncer.waitForSyncs(ctx, checked.Version(), checked.ShardNumbers()); err != nil {
 		return nil, errortype.Errorf(errortype.ErrShardUnconfirmed, "a confirmation needs every shard, and %w", err)
 	}
 	_, err = a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {

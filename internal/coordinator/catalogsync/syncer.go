@@ -23,11 +23,11 @@ import (
 )
 
 const (
-	// copyInterval is the least time between two copies, which bounds the delay of a change such as a revocation.
-	copyInterval = 250 * time.Millisecond
-	copyTimeout  = time.Minute
-	// copyPageBytes is the size at which a page of changes is closed.
-	copyPageBytes = 1 << 20
+	// syncInterval is the least time between two copies, which bounds the delay of a change such as a revocation.
+	syncInterval = 250 * time.Millisecond
+	syncTimeout  = time.Minute
+	// syncPageBytes is the size at which a page of changes is closed.
+	syncPageBytes = 1 << 20
 	// refreshTimeout is how long a read waits for newer changes before it uses this shard's copy.
 	refreshTimeout = time.Second
 )
@@ -58,14 +58,14 @@ type Syncer struct {
 	// refreshedEpoch is an epoch up to which this replica has the first shard's changes, or 0.
 	refreshedEpoch atomic.Int64
 	backdating     atomic.Pointer[backdating]
-	// copyFailure is nil unless the last copy of FollowFirstShard has failed.
-	copyFailure atomic.Pointer[copyFailure]
+	// syncFailure is nil unless the last copy of FollowFirstShard has failed.
+	syncFailure atomic.Pointer[syncFailure]
 	// nextComparedID is the progress of unifyDates, which only MaintainCatalog calls.
 	nextComparedID traffic.EdgeID
 	// oneSidedEnds are the dates that unifyDates has left to the change that raises the feature version.
 	oneSidedEnds []catalog.DelayedEnds
-	// slowCopies is unbuffered, and runSlowCopies receives from it.
-	slowCopies chan slowCopy
+	// slowSyncs is unbuffered, and runSlowSyncs receives from it.
+	slowSyncs chan slowSync
 }
 
 // NewSyncer returns the syncer of one shard.
@@ -87,7 +87,7 @@ func NewSyncer(dependencies Dependencies, customers *CustomerCache) *Syncer {
 		features:        dependencies.Features,
 		activity:        dependencies.Activity,
 		customers:       customers,
-		slowCopies:      make(chan slowCopy),
+		slowSyncs:       make(chan slowSync),
 	}
 }
 
@@ -105,7 +105,7 @@ func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion
 	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
-	changes, err := s.store.ReadChanges(request.Version, copyPageBytes)
+	changes, err := s.store.ReadChanges(request.Version, syncPageBytes)
 	// This follows the read, during which the version can rise.
 	if required := s.store.State().Catalog.FeatureVersion(); required > max(int(request.FeatureVersion), catalog.FirstFeatureVersion) {
 		return nil, errortype.Errorf(errortype.ErrConflict, "the catalog has feature version %d: upgrade every coordinator of the calling shard", required)
@@ -236,7 +236,7 @@ func (s *Syncer) ReadCatalog(ctx context.Context) (*catalog.Catalog, error) {
 	if s.shard != catalog.FirstShard {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		_ = s.copyCatalog(ctx, s.peers.CallShard(catalog.FirstShard)) // MaintainCatalog reports failures
+		_ = s.syncCatalog(ctx, s.peers.CallShard(catalog.FirstShard)) // MaintainCatalog reports failures
 	}
 	return s.store.State().Catalog, nil
 }
@@ -257,7 +257,7 @@ func (s *Syncer) ReachCatalogVersion(ctx context.Context, sender *peerpb.Sender)
 	if len(s.membership.ListPeerAddresses(source)) == 0 {
 		source = catalog.FirstShard
 	}
-	if err := s.copyCatalog(ctx, s.peers.CallShard(source)); err != nil {
+	if err := s.syncCatalog(ctx, s.peers.CallShard(source)); err != nil {
 		return nil, fmt.Errorf("copy version %d of the catalog from shard %d: %w", sender.GetCatalogVersion(), source, err)
 	}
 	return s.store.State(), nil

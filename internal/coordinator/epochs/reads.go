@@ -18,7 +18,7 @@ func (c *Cache) LoadSource(ctx context.Context, state *store.State, request *que
 	}
 	entry := c.findEntry(state, request.Epoch)
 	source := query.MergedEpoch{Aggregate: entry.Aggregate, Request: request, MinRevision: minRevision}
-	return source, c.reachRevision(ctx, entry, state, request.Epoch, minRevision, !source.ReadsRunningSums(), func() {
+	return source, c.waitForRevision(ctx, entry, state, request.Epoch, minRevision, !source.ReadsRunningSums(), func() {
 		// The query reports any error.
 		_, _ = source.ViewDirection(request.Direction, request.Scope, request.Dimension)
 	})
@@ -30,13 +30,13 @@ func (c *Cache) LoadAggregate(ctx context.Context, state *store.State, epoch tra
 		return nil, NewExpiredError(epoch, state.Cutoff)
 	}
 	entry := c.findEntry(state, epoch)
-	return entry.Aggregate, c.reachRevision(ctx, entry, state, epoch, state.Epoch(epoch).Revision(), true, func() {})
+	return entry.Aggregate, c.waitForRevision(ctx, entry, state, epoch, state.Epoch(epoch).Revision(), true, func() {})
 }
 
-// reachRevision returns once entry has minRevision. If Merger does not update the entry,
+// waitForRevision returns once entry has minRevision. If Merger does not update the entry,
 // it reads the summaries itself, and calls merge within the same limit on concurrency. With
 // isPaced it waits for pacedRevision, so that the copies of a live table do not grow with its readers.
-func (c *Cache) reachRevision(ctx context.Context, entry *epochEntry, state *store.State, epoch traffic.Epoch, minRevision uint64, isPaced bool, merge func()) error {
+func (c *Cache) waitForRevision(ctx context.Context, entry *epochEntry, state *store.State, epoch traffic.Epoch, minRevision uint64, isPaced bool, merge func()) error {
 	isMergedEagerly := func(state *store.State) bool {
 		return isLive(c.progress.FindNewestEpoch(state), epoch) && c.replica.IsLeader()
 	}

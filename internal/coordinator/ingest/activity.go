@@ -52,7 +52,7 @@ func (s *Server) CountActiveEdges() int {
 	defer s.mutex.RUnlock()
 	cached.countedAt, cached.edgeCount = time.Now(), 0
 	for _, sessions := range s.sessions {
-		if slices.ContainsFunc(sessions, (*session).isActive) && !sessions[0].route.isGuest {
+		if slices.ContainsFunc(sessions, (*session).isActive) && !sessions[0].route.isOwnedByOtherShard {
 			cached.edgeCount++
 		}
 	}

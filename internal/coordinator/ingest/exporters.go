@@ -24,7 +24,7 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 		return nil, err
 	}
 	current, now := s.config.Store.State().Catalog, s.config.Now()
-	if leadership, _ := s.config.Log.Leadership(); !leadership.IsLeader || s.findRoute(current, edge.ID, now).isGuest {
+	if leadership, _ := s.config.Log.Leadership(); !leadership.IsLeader || s.findRoute(current, edge.ID, now).isOwnedByOtherShard {
 		return nil, status.Errorf(codes.Unavailable, "this coordinator does not lead the shard of edge %d", edge.ID)
 	}
 	records := current.ListRecordsUntil(edge.ID, traffic.EpochAt(now.Add(-switchDelay)))

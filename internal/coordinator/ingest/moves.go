@@ -44,28 +44,28 @@ type Shards interface {
 
 // route is how a session's edge reaches the shards. The zero value is that of an edge of this shard alone.
 type route struct {
-	// isGuest is set if the edge should report to another shard.
-	isGuest bool
+	// isOwnedByOtherShard is set if the edge should report to another shard.
+	isOwnedByOtherShard bool
 	// addresses are those of every other shard that owns an epoch of the edge that is yet to come or can be pulled.
 	addresses []string
 }
 
-func (r route) countGuests() int {
-	if r.isGuest {
+func (r route) countForeignEdges() int {
+	if r.isOwnedByOtherShard {
 		return 1
 	}
 	return 0
 }
 
-// describeLeadership gives a guest term 0. It then prefers the leader of its own shard, and uses this one while it has no other.
+// describeLeadership gives an edge of another shard term 0. It then prefers the leader of its own shard, and uses this one while it has no other.
 func (r route) describeLeadership(own *ingestpb.Leadership) *ingestpb.Leadership {
-	if !r.isGuest {
+	if !r.isOwnedByOtherShard {
 		return own
 	}
 	return &ingestpb.Leadership{IsLeader: own.GetIsLeader(), Shard: own.GetShard(), ShardTerm: own.GetShardTerm()}
 }
 
-// describeConfiguration lists this shard even for a guest, whose own shard removes it. Two shards whose
+// describeConfiguration lists this shard even for an edge of another, whose own shard removes it. Two shards whose
 // catalogs disagree would otherwise make the edge close and open its connections without end.
 func (r route) describeConfiguration(own *ingestpb.Configuration) *ingestpb.Configuration {
 	if r.addresses == nil || own == nil {
@@ -87,7 +87,7 @@ func (s *Server) findRoute(current *catalog.Catalog, edge traffic.EdgeID, now ti
 			found.addresses = append(found.addresses, current.Shard(number).IngestAddresses()...)
 		}
 	}
-	found.isGuest = current.FindServingShard(edge, epoch) != s.config.Shard
+	found.isOwnedByOtherShard = current.FindServingShard(edge, epoch) != s.config.Shard
 	return found
 }
 
@@ -107,10 +107,10 @@ func (s *Server) updateRoutes() time.Duration {
 // replaceRoute gives next to the sessions of one edge. s.mutex must be held.
 func (s *Server) replaceRoute(sessions []*session, next route) {
 	previous := sessions[0].route
-	if previous.isGuest == next.isGuest && slices.Equal(previous.addresses, next.addresses) {
+	if previous.isOwnedByOtherShard == next.isOwnedByOtherShard && slices.Equal(previous.addresses, next.addresses) {
 		return
 	}
-	s.guestCount += next.countGuests() - previous.countGuests()
+	s.foreignEdgeCount += next.countForeignEdges() - previous.countForeignEdges()
 	for _, session := range sessions {
 		session.route = next
 		s.Backfill.CancelRequest(&session.credit)

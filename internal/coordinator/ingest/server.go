@@ -110,9 +110,9 @@ type Server struct {
 	sessions      map[traffic.EdgeID][]*session
 	leadership    *ingestpb.Leadership
 	configuration *ingestpb.Configuration
-	// guestCount is the number of edges in sessions that report to another shard.
-	guestCount int
-	siteRelays siteRelays
+	// foreignEdgeCount is the number of edges in sessions that report to another shard.
+	foreignEdgeCount int
+	siteRelays       siteRelays
 }
 
 // NewServer returns a server that does nothing until Serve.
@@ -268,7 +268,7 @@ func (s *Server) sendToEdge(edge traffic.EdgeID, setFields func(*ingestpb.Coordi
 func (s *Server) ConnectedEdgeCount() int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return len(s.sessions) - s.guestCount
+	return len(s.sessions) - s.foreignEdgeCount
 }
 
 // BacklogCount returns the number of summaries that connected edges have asked to backfill.
@@ -282,7 +282,7 @@ func (s *Server) addSession(added *session) {
 	if len(sessions) > 0 {
 		s.replaceRoute(sessions, added.route)
 	} else {
-		s.guestCount += added.route.countGuests()
+		s.foreignEdgeCount += added.route.countForeignEdges()
 	}
 	if len(sessions) == maxStreamsPerEdge {
 		sessions[0].end(status.Errorf(codes.ResourceExhausted, "edge %d has opened %d newer streams", added.edge, maxStreamsPerEdge))
@@ -304,7 +304,7 @@ func (s *Server) removeSession(removed *session) {
 	defer s.mutex.Unlock()
 	if sessions := s.sessions[removed.edge]; len(sessions) == 1 && sessions[0] == removed {
 		delete(s.sessions, removed.edge)
-		s.guestCount -= removed.route.countGuests()
+		s.foreignEdgeCount -= removed.route.countForeignEdges()
 	} else if len(sessions) > 0 {
 		s.sessions[removed.edge] = slices.DeleteFunc(sessions, func(other *session) bool { return other == removed })
 	}

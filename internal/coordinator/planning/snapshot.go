@@ -44,7 +44,7 @@ func (p *Service) refreshSnapshot(planner *allocator.Duplex, now time.Time) {
 	if old := p.snapshot.Load(); old == nil || old.term != p.term || !reflect.DeepEqual(old.contract, p.plannedContract) ||
 		traffic.EpochAt(old.createdAt.Add(-snapshotOffset)) != traffic.EpochAt(now.Add(-snapshotOffset)) {
 		whole := p.explainPlan(planner, now)
-		p.snapshot.Store(&snapshot{whole, whole.Summarize(), p.plannedContract, p.term, now})
+		p.snapshot.Store(&snapshot{whole: whole, summary: whole.Summarize(), contract: p.plannedContract, term: p.term, createdAt: now})
 	}
 }
 

@@ -48,7 +48,7 @@ func (r *Router) newReport(state *store.State) *peerpb.Report {
 		UnknownShards:      r.reports.ListUnknownShards(),
 		UnknownEdgeIds:     unknownEdgeIDs,
 		IsStarting:         r.clock.ReadLocalClock().Sub(r.startedAt) < ingest.RecentCallerAge,
-		CatalogError:       r.syncer.DescribeCopyFailure(),
+		CatalogError:       r.syncer.DescribeSyncFailure(),
 		ApiUrl:             r.apiURL,
 		FeatureVersion:     uint32(state.FeatureVersion),
 		CutoffEpoch:        int64(state.Cutoff),

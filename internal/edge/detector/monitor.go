@@ -154,7 +154,7 @@ func (m *monitor) findTable(epoch traffic.Epoch) *epochTable {
 			newestEpoch = epoch
 		}
 		empty := counter{quantum: m.TableQuantum / tableHitCount}
-		*table = epochTable{empty, epoch, newestEpoch, epoch <= table.newestEpoch, empty}
+		*table = epochTable{counter: empty, epoch: epoch, newestEpoch: newestEpoch, isIncomplete: epoch <= table.newestEpoch, candidates: empty}
 	}
 	return table
 }

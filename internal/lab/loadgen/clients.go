@@ -45,7 +45,10 @@ func (l *latencies) summarize() Percentiles {
 		return Percentiles{}
 	}
 	slices.Sort(l.seconds)
-	return Percentiles{len(l.seconds), l.failureCount, findByRank(l.seconds, 0.5), findByRank(l.seconds, 0.99), findByRank(l.seconds, 1)}
+	return Percentiles{
+		Count: len(l.seconds), FailureCount: l.failureCount, P50Seconds: findByRank(l.seconds, 0.5),
+		P99Seconds: findByRank(l.seconds, 0.99), MaxSeconds: findByRank(l.seconds, 1),
+	}
 }
 
 // runClients queries the newest epoch from start to end, and returns the latencies of count and top.

@@ -79,7 +79,10 @@ func (h histogram) summarize() Quantiles {
 		}
 		return lower
 	}
-	return Quantiles{int(total), findQuantile(0.5), findQuantile(0.9), findQuantile(0.99), findQuantile(1)}
+	return Quantiles{
+		Count: int(total), P50Seconds: findQuantile(0.5), P90Seconds: findQuantile(0.9), P99Seconds: findQuantile(0.99),
+		LastSeconds: findQuantile(1),
+	}
 }
 
 // measureTiming returns the timing between two scrapes, an epoch apart. It omits the coordinators that addMetrics does.
@@ -132,9 +135,9 @@ func combineEpochs(epochs []EpochStatistics, read func(*Timing) map[string]Quant
 			return field(all[len(all)/2])
 		}
 		medians[name] = Quantiles{
-			int(findMedian(func(q Quantiles) float64 { return float64(q.Count) })),
-			findMedian(func(q Quantiles) float64 { return q.P50Seconds }), findMedian(func(q Quantiles) float64 { return q.P90Seconds }),
-			findMedian(func(q Quantiles) float64 { return q.P99Seconds }), findMedian(func(q Quantiles) float64 { return q.LastSeconds }),
+			Count:      int(findMedian(func(q Quantiles) float64 { return float64(q.Count) })),
+			P50Seconds: findMedian(func(q Quantiles) float64 { return q.P50Seconds }), P90Seconds: findMedian(func(q Quantiles) float64 { return q.P90Seconds }),
+			P99Seconds: findMedian(func(q Quantiles) float64 { return q.P99Seconds }), LastSeconds: findMedian(func(q Quantiles) float64 { return q.LastSeconds }),
 		}
 	}
 	return medians
@@ -143,7 +146,10 @@ func combineEpochs(epochs []EpochStatistics, read func(*Timing) map[string]Quant
 // summarizeExactly sorts seconds, which is not empty.
 func summarizeExactly(seconds []float64) Quantiles {
 	slices.Sort(seconds)
-	return Quantiles{len(seconds), findByRank(seconds, 0.5), findByRank(seconds, 0.9), findByRank(seconds, 0.99), findByRank(seconds, 1)}
+	return Quantiles{
+		Count: len(seconds), P50Seconds: findByRank(seconds, 0.5), P90Seconds: findByRank(seconds, 0.9),
+		P99Seconds: findByRank(seconds, 0.99), LastSeconds: findByRank(seconds, 1),
+	}
 }
 
 func findByRank(sorted []float64, share float64) float64 {

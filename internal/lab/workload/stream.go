@@ -19,7 +19,7 @@ type stream struct {
 
 func newStream(population *population, count, hash uint64) stream {
 	spacing := population.end / max(count, 1)
-	return stream{population, count, scaleHash(hash, spacing), spacing, hash % lengthPeriod}
+	return stream{population: population, count: count, phase: scaleHash(hash, spacing), spacing: spacing, lengthOffset: hash % lengthPeriod}
 }
 
 // countBefore returns the number of packets at positions below position.

@@ -15,7 +15,10 @@ type packetLengths struct {
 }
 
 // assumedLengths applies until a summary has shown the lengths: every second packet is a full frame, and the others are empty.
-var assumedLengths = packetLengths{2, traffic.FullFrameBytes, 2, traffic.FullFrameBytes, 0, traffic.FullFrameBytes, traffic.FullFrameBytes}
+var assumedLengths = packetLengths{
+	Packets: 2, Bytes: traffic.FullFrameBytes, LowestPackets: 2, LowestBytes: traffic.FullFrameBytes, Smallest: 0,
+	Largest: traffic.FullFrameBytes, Limit: traffic.FullFrameBytes,
+}
 
 func (l *packetLengths) resolve() *packetLengths {
 	if l == nil {
@@ -33,9 +36,9 @@ func addLengths(sum, part *packetLengths, count float64) *packetLengths {
 		sum = &packetLengths{Smallest: part.Smallest}
 	}
 	*sum = packetLengths{
-		sum.Packets + count*part.Packets, sum.Bytes + count*part.Bytes,
-		sum.LowestPackets + count*part.LowestPackets, sum.LowestBytes + count*part.LowestBytes,
-		min(sum.Smallest, part.Smallest), max(sum.Largest, part.Largest), max(sum.Limit, part.Limit),
+		Packets: sum.Packets + count*part.Packets, Bytes: sum.Bytes + count*part.Bytes,
+		LowestPackets: sum.LowestPackets + count*part.LowestPackets, LowestBytes: sum.LowestBytes + count*part.LowestBytes,
+		Smallest: min(sum.Smallest, part.Smallest), Largest: max(sum.Largest, part.Largest), Limit: max(sum.Limit, part.Limit),
 	}
 	return sum
 }
@@ -83,8 +86,8 @@ func (h *lengthHistory) observe(observation *Observation) {
 	h.lowestBytes.Observe(observation.Epoch, bytes)
 	h.largest.Observe(observation.Epoch, max(float64(observation.MaxSampledBytes), bytes/packets))
 	h.newest = packetLengths{
-		packets, bytes, min(h.lowestPackets.Load(), packets), min(h.lowestBytes.Load(), bytes),
-		float64(observation.MinSampledBytes), h.largest.Load(), max(float64(observation.MaxPacketBytes), h.largest.Load()),
+		Packets: packets, Bytes: bytes, LowestPackets: min(h.lowestPackets.Load(), packets), LowestBytes: min(h.lowestBytes.Load(), bytes),
+		Smallest: float64(observation.MinSampledBytes), Largest: h.largest.Load(), Limit: max(float64(observation.MaxPacketBytes), h.largest.Load()),
 	}
 }
 

@@ -147,7 +147,10 @@ func (p *Planner) ObserveSummary(observation Observation) {
 		p.observeSize(edge, load, used, observation.SummaryBytes)
 	}
 	hasStartWeight := observation.Epoch < edge.startWeightEnd && used.weight*errorTolerance >= edge.startWeight
-	edge.usage = usage{observation.Epoch, 1, load, load / used.weight, used.weight, used.quantum, observation.ForcedWeight, hasStartWeight}
+	edge.usage = usage{
+		Epoch: observation.Epoch, Count: 1, Packets: load, Samples: load / used.weight, Weight: used.weight, Quantum: used.quantum,
+		ForcedWeight: observation.ForcedWeight, HasStartWeight: hasStartWeight,
+	}
 	if observation.UsedList {
 		edge.usage.Quantum = 0 // It does not apply to the keys near the floor.
 	}

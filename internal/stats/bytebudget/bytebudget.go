@@ -55,8 +55,8 @@ type Usage struct {
 // Add returns the usage of the union of two disjoint sets of edges.
 func (u Usage) Add(other Usage) Usage {
 	return Usage{
-		u.UsualBytes + other.UsualBytes, u.KnownCount + other.KnownCount, u.EdgeCount + other.EdgeCount,
-		u.LimitedCount + other.LimitedCount, u.FloodedCount + other.FloodedCount, u.NewestBytes + other.NewestBytes, u.ContentBytes + other.ContentBytes,
+		UsualBytes: u.UsualBytes + other.UsualBytes, KnownCount: u.KnownCount + other.KnownCount, EdgeCount: u.EdgeCount + other.EdgeCount,
+		LimitedCount: u.LimitedCount + other.LimitedCount, FloodedCount: u.FloodedCount + other.FloodedCount, NewestBytes: u.NewestBytes + other.NewestBytes, ContentBytes: u.ContentBytes + other.ContentBytes,
 	}
 }
 

@@ -59,7 +59,10 @@ func Describe(whole *summary.Summary, direction traffic.Direction) Source {
 	if sealed.Missing == "" && sealed.IsDegraded() {
 		lostSamples := sealed.CountLostSamples(false)
 		unsampledPackets := min(float64(lostSamples)*float64(sealed.ExporterRate)/sealed.Probability, float64(sealed.PacketCount))
-		source.Loss = Loss{traffic.ReasonCountedLoss, sealed.LostPackets - sealed.AmbiguousPackets, lostSamples, sealed.ExcessPackets, unsampledPackets, float64(sealed.MaxPacketBytes)}
+		source.Loss = Loss{
+			Reason: traffic.ReasonCountedLoss, LostPackets: sealed.LostPackets - sealed.AmbiguousPackets, LostSamples: lostSamples,
+			ExcessPackets: sealed.ExcessPackets, UnsampledPackets: unsampledPackets, MeanPacketBytes: float64(sealed.MaxPacketBytes),
+		}
 		if sealed.PacketCount > 0 {
 			source.Loss.MeanPacketBytes = float64(sealed.ByteCount) / float64(sealed.PacketCount)
 		}

@@ -40,7 +40,9 @@ type Range struct {
 }
 
 // NewExactRange returns the range of a load that is known and constant.
-func NewExactRange(load float64) Range { return Range{load, load, load, load, load} }
+func NewExactRange(load float64) Range {
+	return Range{Lowest: load, Low: load, Expected: load, High: load, Usual: load}
+}
 
 // FindStable returns a load that follows a surge but not noise, so that rates derived from it seldom need a new plan.
 func (r Range) FindStable() float64 { return max(r.Lowest, r.Low/2) }
@@ -52,12 +54,15 @@ func (r Range) ComputeNoiseFactor() float64 {
 
 // Add returns the sum of two forecasts.
 func (r Range) Add(other Range) Range {
-	return Range{r.Lowest + other.Lowest, r.Low + other.Low, r.Expected + other.Expected, r.High + other.High, r.Usual + other.Usual}
+	return Range{
+		Lowest: r.Lowest + other.Lowest, Low: r.Low + other.Low, Expected: r.Expected + other.Expected, High: r.High + other.High,
+		Usual: r.Usual + other.Usual,
+	}
 }
 
 // Scale returns the forecast multiplied by factor.
 func (r Range) Scale(factor float64) Range {
-	return Range{r.Lowest * factor, r.Low * factor, r.Expected * factor, r.High * factor, r.Usual * factor}
+	return Range{Lowest: r.Lowest * factor, Low: r.Low * factor, Expected: r.Expected * factor, High: r.High * factor, Usual: r.Usual * factor}
 }
 
 // Outcome compares the load expected at an epoch's start with the load measured in it, over EdgeCount edges.

@@ -121,8 +121,8 @@ var UpdateOverhead = binary.Size(updateHeader{}) + ListCount
 // between base and assigned.Lists.
 func EncodeUpdate(assigned Assignment, base, differences Lists) []byte {
 	encoded, _ := binary.Append(nil, binary.LittleEndian, updateHeader{ // The header has a fixed size, so this cannot fail.
-		updateFormat, assigned.Inclusions, uint32(assigned.Epoch),
-		float32(assigned.Load), float32(assigned.BaseQuantum), float32(assigned.CoarseQuantum), base.Digests(),
+		Format: updateFormat, Inclusions: assigned.Inclusions, Epoch: uint32(assigned.Epoch),
+		Load: float32(assigned.Load), BaseQuantum: float32(assigned.BaseQuantum), CoarseQuantum: float32(assigned.CoarseQuantum), BaseDigests: base.Digests(),
 	})
 	for _, difference := range differences {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(difference.Encode()))), difference.Encode()...)

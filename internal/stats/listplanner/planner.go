@@ -102,7 +102,10 @@ func (p *Planner) Plan(merged *aggregate.Aggregate, limits *allocator.ListLimits
 	if p.shard.setEdges(edges); p.shard.uplinkBytes == 0 {
 		return Result{}, nil
 	}
-	selected := selection{aggregate.Scope{}, limits.FindShardFloor, limits.MaxUnlistedSize, limits.NeedsShardCustomers, 0, p.shard.isLimited}
+	selected := selection{
+		scope: aggregate.Scope{}, findFloor: limits.FindShardFloor, maxUnlistedSize: limits.MaxUnlistedSize,
+		hasCustomers: limits.NeedsShardCustomers, retainedCount: 0, isLimited: p.shard.isLimited,
+	}
 	if limits.IsStandby {
 		selected.retainedCount = retainedEpochCount
 	}

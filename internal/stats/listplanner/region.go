@@ -65,7 +65,10 @@ func (r *region) planList(merged *aggregate.Aggregate, limits *allocator.ListLim
 		return nil
 	}
 	if !limits.IsStandby || r.isLimited || r.epochCount < firstScanCount || (int(r.observedEpoch)+ordinal)%scanPeriod == 0 {
-		selected := selection{aggregate.Scope{Region: r.limits.Name}, r.limits.FindFloor, limits.MaxUnlistedSize, !limits.IsStandby, 0, r.isLimited}
+		selected := selection{
+			scope: aggregate.Scope{Region: r.limits.Name}, findFloor: r.limits.FindFloor, maxUnlistedSize: limits.MaxUnlistedSize,
+			hasCustomers: !limits.IsStandby, retainedCount: 0, isLimited: r.isLimited,
+		}
 		if limits.IsStandby {
 			selected.retainedCount = retainedEpochCount / scanPeriod
 		}

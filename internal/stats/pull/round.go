@@ -116,7 +116,9 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 					status.Load = coverage.NewLoad(float64(packetCount), float64(byteCount))
 				}
 			}
-			r.edges[index].epochs[epochIndex] = edgeEpoch{commitment.Digest, status.Load, status.Missing, true, status.IsExempt}
+			r.edges[index].epochs[epochIndex] = edgeEpoch{
+				digest: commitment.Digest, load: status.Load, missing: status.Missing, isEnrolled: true, isExempt: status.IsExempt,
+			}
 			if status.IsCounted() {
 				totalPackets += status.Load[coverage.PacketsIndex].Sum
 			}

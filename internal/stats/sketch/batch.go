@@ -38,7 +38,7 @@ var zeroColumn Column
 func (b *Batch) selectUpdates(dimension traffic.Dimension) updates {
 	columns := [...]*Column{&zeroColumn, traffic.SrcPrefix: &b.SrcPrefix, traffic.Customer: &b.Customer, traffic.DstPort: &b.DstPort}
 	group, value := dimension.KeyFields()
-	return updates{columns[group], columns[value], &b.Count, &b.Bytes, b.Length}
+	return updates{groups: columns[group], values: columns[value], counts: &b.Count, bytes: &b.Bytes, length: b.Length}
 }
 
 // Statistics describes the samples that were added to a Set.

@@ -46,7 +46,11 @@ type layoutCache struct {
 
 // loadLayout returns the layout of m, which is valid until the next call. It describes at most entryCount further levels.
 func (c *layoutCache) loadLayout(m *model, entryCount int) *layout {
-	id := layoutID{m.unlisted.promotedLevelCount, m.promotedLevelCount, m.maxSize - m.minSize, m.hasExactBytes, m.hasFineLengths, m.hasSlopeCodes}
+	id := layoutID{
+		unlistedLevelCount: m.unlisted.promotedLevelCount, promotedLevelCount: m.promotedLevelCount,
+		sizeRange: m.maxSize - m.minSize, hasExactBytes: m.hasExactBytes, hasFineLengths: m.hasFineLengths,
+		hasSlopeCodes: m.hasSlopeCodes,
+	}
 	if !m.hasExactBytes && id.sizeRange != 0 {
 		id.sizeRange = 1
 	}

@@ -177,7 +177,7 @@ func (a *audit) endInterval(counterDelay time.Duration, maxPacketBytes int64, di
 		return comparison{}, false
 	}
 	startRule, endRule := start.Current.Stack.Counting, a.Start.Current.Stack.Counting
-	ended = comparison{start, a.Start, maxPacketBytes, direction, startRule.intersect(endRule)}
+	ended = comparison{start: start, end: a.Start, maxPacketBytes: maxPacketBytes, direction: direction, rule: startRule.intersect(endRule)}
 	if ended.rule.HasWholeTSO {
 		if countsSegments, isShown := ended.inferDriverCounting(); isShown {
 			a.DriverCountsSegments = countsSegments

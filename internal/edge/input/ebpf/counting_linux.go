@@ -25,8 +25,8 @@ type countingRule struct {
 // intersect returns what holds under both rules.
 func (r countingRule) intersect(other countingRule) countingRule {
 	return countingRule{
-		r.CountsBuffers && other.CountsBuffers, r.CountsSegments && other.CountsSegments,
-		r.SplitsTCP && other.SplitsTCP, r.SplitsUDP && other.SplitsUDP, r.HasWholeTSO && other.HasWholeTSO,
+		CountsBuffers: r.CountsBuffers && other.CountsBuffers, CountsSegments: r.CountsSegments && other.CountsSegments,
+		SplitsTCP: r.SplitsTCP && other.SplitsTCP, SplitsUDP: r.SplitsUDP && other.SplitsUDP, HasWholeTSO: r.HasWholeTSO && other.HasWholeTSO,
 	}
 }
 

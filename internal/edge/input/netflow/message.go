@@ -79,7 +79,10 @@ func parseHeader(payload []byte) (h header, body []byte, _ error) {
 	switch version {
 	case version5:
 		const rateMask = 1<<14 - 1 // The upper two bits are the sampling mode.
-		h = header{domainID{version, readWord(20) >> 16}, readWord(16), readWord(8), readWord(4), readWord(20) & rateMask}
+		h = header{
+			domain: domainID{version, readWord(20) >> 16}, sequence: readWord(16), exportSeconds: readWord(8), uptime: readWord(4),
+			rate5: readWord(20) & rateMask,
+		}
 		length := count * template5.minLength
 		if length > len(body) || !isZero(body[length:]) {
 			return h, nil, fmt.Errorf("a NetFlow 5 datagram states %d records, and has %d bytes of them", count, len(body))

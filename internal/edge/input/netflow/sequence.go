@@ -152,13 +152,19 @@ func (t *sequenceTracker) observe(h *header, u usage, now time.Time, index datag
 			t.gaps[gapIndex].isProvisional = false
 		}
 		if advance > 0 {
-			t.addGap(gap{start, start, uint32(advance), t.latest.Arrival, now, index, true, false})
+			t.addGap(gap{
+				start: start, end: start, missingCount: uint32(advance), startTime: t.latest.Arrival, endTime: now, endIndex: index,
+				isProvisional: true,
+			})
 		}
 		t.previousNumbering, t.numbering = t.numbering, numbering(bits.TrailingZeros8(matches))
 	case advance < 0:
 		return false, true
 	default:
-		t.addGap(gap{t.next[t.numbering], start, uint32(advance), t.latest.Arrival, now, index, false, false})
+		t.addGap(gap{
+			start: t.next[t.numbering], end: start, missingCount: uint32(advance), startTime: t.latest.Arrival, endTime: now,
+			endIndex: index,
+		})
 	}
 	t.next, t.isNextExact = next, !u.isPartial
 	t.latest = position{h.sequence, h.exportSeconds, h.uptime, now}

@@ -22,7 +22,7 @@ type device struct {
 	// hasSelectedSample is set once a sample in the counted direction has passed the
 	// interface filter, and hasOtherDirection once one was skipped for its direction.
 	hasSelectedSample, hasOtherDirection bool
-	witness                              witness
+	directionProof                       directionProof
 	samplesBuffers                       bool
 	// pathSamplers is filled only by a Receiver that counts every sample.
 	pathSamplers map[path]pathSampler
@@ -43,7 +43,7 @@ type port struct {
 	isSource bool
 	// isInputOfEgressSample is set by a Receiver that counts every sample, once one on egress has named this input.
 	isInputOfEgressSample bool
-	witness               witness
+	directionProof        directionProof
 	membership            membership
 
 	// counters are those of the last counter sample, if hasCounters is set. The samples
@@ -84,24 +84,24 @@ func (d *device) explainPackets(p *port, packets float64) {
 	}
 }
 
-// setWitness records that the device and its ports with the given ids are sampled in the counted direction.
-func (d *device) setWitness(w witness, ids ...interfaceID) {
-	d.witness = w
+// setDirectionProof records that the device and its ports with the given ids are sampled in the counted direction.
+func (d *device) setDirectionProof(proof directionProof, ids ...interfaceID) {
+	d.directionProof = proof
 	for _, id := range ids {
 		if p := d.ports[id]; p != nil {
-			p.witness = w
+			p.directionProof = proof
 		}
 	}
 }
 
 // isObserved reports whether samples have shown that an interface is sampled in direction, the counted one.
 func (d *device) isObserved(id interfaceID, direction directions) bool {
-	return d.ports[id] != nil && d.ports[id].witness.isValid(direction)
+	return d.ports[id] != nil && d.ports[id].directionProof.isValid(direction)
 }
 
 // lacksDirection reports whether the device has shown samples only in the opposite of direction, the counted one.
 func (d *device) lacksDirection(direction directions) bool {
-	return d.hasOtherDirection && !d.witness.isValid(direction)
+	return d.hasOtherDirection && !d.directionProof.isValid(direction)
 }
 
 // hasCounters reports whether an interface's counters are compared with its samples.

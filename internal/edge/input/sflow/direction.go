@@ -29,16 +29,16 @@ type directionEvidence struct {
 	proven directions
 }
 
-// witness is the last source with a sample that showed the counted direction at a port or a device.
-type witness struct{ source *source }
+// directionProof is the last source with a sample that showed the counted direction at a port or a device.
+type directionProof struct{ source *source }
 
 // isValid is false without a source, and once that is proven to sample only in the other direction:
 // its direction was then inferred from a packet without an input or an output, and wrongly.
-func (w witness) isValid(direction directions) bool {
-	if w.source == nil {
+func (p directionProof) isValid(direction directions) bool {
+	if p.source == nil {
 		return false
 	}
-	proven := w.source.evidence.proven
+	proven := p.source.evidence.proven
 	return proven == 0 || proven&direction != 0
 }
 

@@ -35,7 +35,7 @@ func (r *sampleReader) noteRepeats(sample *flowSample, direction directions) {
 			p.isInputOfEgressSample = true
 		}
 	}
-	if d.mayRepeatSample(sample, direction) || d.hasUnknownInput && d.sourceCount > 1 && d.witness.isValid(ingress) {
+	if d.mayRepeatSample(sample, direction) || d.hasUnknownInput && d.sourceCount > 1 && d.directionProof.isValid(ingress) {
 		r.MayCountTwice = true
 	}
 }
@@ -44,7 +44,7 @@ func (r *sampleReader) noteRepeats(sample *flowSample, direction directions) {
 func (r *Receiver) CountsTwice() bool {
 	for _, d := range r.devices {
 		for _, p := range d.ports {
-			if p.isInputOfEgressSample && p.witness.isValid(ingress) {
+			if p.isInputOfEgressSample && p.directionProof.isValid(ingress) {
 				return true
 			}
 		}

@@ -151,7 +151,10 @@ func (r *Receiver) loadExporters() {
 }
 
 func (e *exporter) buildEntry() rosterEntry {
-	return rosterEntry{e.agent.address, e.agent.subAgent, e.sender, e.learnedTime.UTC(), e.conflict.boundPackets}
+	return rosterEntry{
+		Address: e.agent.address, SubAgent: e.agent.subAgent, Sender: e.sender, LearnedTime: e.learnedTime.UTC(),
+		SharedPackets: e.conflict.boundPackets,
+	}
 }
 
 // listEntries returns the expected exporters. The result is not nil.

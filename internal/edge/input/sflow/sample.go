@@ -97,8 +97,8 @@ func (r *sampleReader) readFlowSample(sample *flowSample) error {
 	r.selectedPackets += packetCount
 	if !isOtherDirection {
 		r.creditPorts(own, crossed, float64(packetCount))
-		if w := (witness{s}); isShown && w.isValid(r.direction) {
-			d.setWitness(w, own, crossed)
+		if proof := (directionProof{s}); isShown && proof.isValid(r.direction) {
+			d.setDirectionProof(proof, own, crossed)
 		}
 	}
 	return err

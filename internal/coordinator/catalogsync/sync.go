@@ -13,40 +13,40 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// errSlowCopy indicates changes that need a customer map.
-var errSlowCopy = errors.New("the copy of a customer map is in progress")
+// errSlowSync indicates changes that need a customer map.
+var errSlowSync = errors.New("the copy of a customer map is in progress")
 
-// slowCopy is a request to runSlowCopies.
-type slowCopy struct {
+// slowSync is a request to runSlowSyncs.
+type slowSync struct {
 	source peerpb.CoordinatorClient
 	result chan<- error
 }
 
-// copyCatalog applies to this shard the changes that the shard source has and it lacks. Any member may call it.
+// syncCatalog applies to this shard the changes that the shard source has and it lacks. Any member may call it.
 // Every query that sees a newer catalog does, so a slow copy runs once, and continues after its caller's deadline.
-func (s *Syncer) copyCatalog(ctx context.Context, source peerpb.CoordinatorClient) error {
-	if err := s.copyChanges(ctx, source, false); !errors.Is(err, errSlowCopy) {
+func (s *Syncer) syncCatalog(ctx context.Context, source peerpb.CoordinatorClient) error {
+	if err := s.syncChanges(ctx, source, false); !errors.Is(err, errSlowSync) {
 		return err
 	}
 	result := make(chan error, 1)
-	for requests := s.slowCopies; ; requests = nil {
+	for requests := s.slowSyncs; ; requests = nil {
 		select {
-		case requests <- slowCopy{source, result}:
+		case requests <- slowSync{source, result}:
 		case err := <-result:
 			return err
 		case <-ctx.Done():
-			return fmt.Errorf("%w: shard %d: %w", query.ErrUnavailable, s.shard, errSlowCopy)
+			return fmt.Errorf("%w: shard %d: %w", query.ErrUnavailable, s.shard, errSlowSync)
 		}
 	}
 }
 
-// runSlowCopies serves slowCopies until ctx ends.
-func (s *Syncer) runSlowCopies(ctx context.Context) {
+// runSlowSyncs serves slowSyncs until ctx ends.
+func (s *Syncer) runSlowSyncs(ctx context.Context) {
 	for {
 		select {
-		case request := <-s.slowCopies:
-			copyContext, cancel := context.WithTimeout(ctx, copyTimeout)
-			request.result <- s.copyChanges(copyContext, request.source, true)
+		case request := <-s.slowSyncs:
+			syncContext, cancel := context.WithTimeout(ctx, syncTimeout)
+			request.result <- s.syncChanges(syncContext, request.source, true)
 			cancel()
 		case <-ctx.Done():
 			return
@@ -54,8 +54,8 @@ func (s *Syncer) runSlowCopies(ctx context.Context) {
 	}
 }
 
-// copyChanges returns errSlowCopy in place of a slow copy, unless mayBeSlow is set.
-func (s *Syncer) copyChanges(ctx context.Context, source peerpb.CoordinatorClient, mayBeSlow bool) error {
+// syncChanges returns errSlowSync in place of a slow copy, unless mayBeSlow is set.
+func (s *Syncer) syncChanges(ctx context.Context, source peerpb.CoordinatorClient, mayBeSlow bool) error {
 	for {
 		// The seal is read first, so the source is of a generation that it admits.
 		state := s.store.State()
@@ -68,10 +68,10 @@ func (s *Syncer) copyChanges(ctx context.Context, source peerpb.CoordinatorClien
 			return s.retireForeignLog(current.Version())
 		}
 		if !mayBeSlow && slices.ContainsFunc(changes, hasCustomerMap) {
-			return errSlowCopy
+			return errSlowSync
 		}
-		if err = s.copyCustomerMaps(ctx, source, changes); err == nil {
-			err = s.proposeCopy(ctx, state.Seal, changes)
+		if err = s.syncCustomerMaps(ctx, source, changes); err == nil {
+			err = s.proposeSyncedChanges(ctx, state.Seal, changes)
 		}
 		// A mismatch is expected only if another member has copied changes meanwhile.
 		if err != nil && (!errors.Is(err, catalog.ErrVersionMismatch) || s.store.State().Catalog.Version() == current.Version()) {
@@ -86,7 +86,7 @@ func (s *Syncer) fetchChanges(ctx context.Context, source peerpb.CoordinatorClie
 	return peercall.ReadChanges.Call(ctx, source, request)
 }
 
-func (s *Syncer) proposeCopy(ctx context.Context, seal uint64, changes []catalog.Change) error {
+func (s *Syncer) proposeSyncedChanges(ctx context.Context, seal uint64, changes []catalog.Change) error {
 	command, err := store.EncodeCopiedChanges(changes, s.readCurrentEpoch())
 	if err != nil {
 		return err
@@ -105,19 +105,19 @@ func hasCustomerMap(change catalog.Change) bool {
 	return change.Schema != nil && change.Schema.Customers.Digest != 0
 }
 
-// copyCustomerMaps stores the maps that changes name. Only a change of the catalog deletes a chunk, so
+// syncCustomerMaps stores the maps that changes name. Only a change of the catalog deletes a chunk, so
 // they are complete for a command that depends on a version that the caller has read before.
-func (s *Syncer) copyCustomerMaps(ctx context.Context, source peerpb.CoordinatorClient, changes []catalog.Change) (err error) {
+func (s *Syncer) syncCustomerMaps(ctx context.Context, source peerpb.CoordinatorClient, changes []catalog.Change) (err error) {
 	for _, change := range changes {
 		if err == nil && hasCustomerMap(change) {
-			err = s.copyCustomerMap(ctx, source, change.Schema.Customers.Digest)
+			err = s.syncCustomerMap(ctx, source, change.Schema.Customers.Digest)
 		}
 	}
 	return err
 }
 
-// copyCustomerMap skips the chunks that an earlier call or another member has stored.
-func (s *Syncer) copyCustomerMap(ctx context.Context, source peerpb.CoordinatorClient, digest uint64) error {
+// syncCustomerMap skips the chunks that an earlier call or another member has stored.
+func (s *Syncer) syncCustomerMap(ctx context.Context, source peerpb.CoordinatorClient, digest uint64) error {
 	for index := uint64(0); ; index++ {
 		if stored, err := s.store.ReadCustomerMapChunk(digest, index); err != nil {
 			return err
