@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
@@ -45,15 +45,15 @@ func writeBackupFile(command *cobra.Command, path string, write func(io.Writer) 
 		}
 		return write(command.OutOrStdout())
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	file, err := atomicfile.Create(path, 0o600)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Cleanup() }()
+	defer file.Discard()
 	if err := write(file); err != nil {
 		return err
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := file.Commit(); err != nil {
 		return err
 	}
 	return configfile.SyncDirectory(filepath.Dir(path))

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/lab/benchmark"
 	"github.com/rivermark/sketchmon/internal/lab/cluster"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
@@ -41,7 +41,7 @@ func newBenchCommand() *cobra.Command {
 			}
 			if reportPath != "" {
 				var encoded bytes.Buffer
-				err = errors.Join(err, writeReport(&encoded, report), renameio.WriteFile(reportPath, encoded.Bytes(), 0o644))
+				err = errors.Join(err, writeReport(&encoded, report), atomicfile.WriteFile(reportPath, encoded.Bytes(), 0o644))
 			}
 			return errors.Join(err, report.WriteText(command.OutOrStdout()))
 		},

@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/rivermark/sketchmon/internal/api/display"
 	"github.com/rivermark/sketchmon/internal/api/stepexport"
+	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -161,16 +161,16 @@ func (e *stepExport) writeFile(ctx context.Context, path string, isResumed bool)
 	} else if err != nil {
 		return fmt.Errorf("%w; %s has the steps so far, and the same command with --resume continues", err, spool.Name())
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
+	file, err := atomicfile.Create(path, 0o666)
 	if err != nil {
 		return fmt.Errorf("create --output %s: %w", path, err)
 	}
-	defer func() { _ = file.Cleanup() }() // At worst, a temporary file stays.
+	defer file.Discard()
 	err = e.writeSteps(file, format, func(handleStep func(*stepexport.Step, []byte) error) error {
 		return readSpool(spool, header, handleStep)
 	})
 	if err == nil {
-		err = file.CloseAtomicallyReplace()
+		err = file.Commit()
 	}
 	if err != nil {
 		return fmt.Errorf("write --output %s from the steps in %s: %w", path, spool.Name(), err)

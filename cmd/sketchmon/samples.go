@@ -4,14 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/url"
-	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/rivermark/sketchmon/internal/api/display"
 	"github.com/rivermark/sketchmon/internal/api/sampleexport"
+	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 )
 
@@ -48,13 +47,13 @@ func newExportSamplesCommand() *cobra.Command {
 // exportSamples replaces neither file unless it has written both.
 func (s *session) exportSamples(ctx context.Context, parameters url.Values, path string) (export display.SampleExport, _ error) {
 	export.File, export.CoverageFile = path, strings.TrimSuffix(path, ".parquet")+".coverage.parquet"
-	var files [2]*renameio.PendingFile
+	var files [2]*atomicfile.File
 	for index, name := range []string{export.File, export.CoverageFile} {
 		var err error
-		if files[index], err = renameio.NewPendingFile(name, renameio.WithTempDir(filepath.Dir(name)), renameio.WithPermissions(0o666)); err != nil {
+		if files[index], err = atomicfile.Create(name, 0o666); err != nil {
 			return export, fmt.Errorf("create --output %s: %w", name, err)
 		}
-		defer func() { _ = files[index].Cleanup() }() // At worst, a temporary file stays.
+		defer files[index].Discard()
 	}
 	if err := s.client.ExportSamples(ctx, parameters, files[0]); err != nil {
 		return export, err
@@ -68,7 +67,7 @@ func (s *session) exportSamples(ctx context.Context, parameters url.Values, path
 	}
 	for _, file := range files {
 		if err == nil {
-			err = file.CloseAtomicallyReplace()
+			err = file.Commit()
 		}
 	}
 	return export, err

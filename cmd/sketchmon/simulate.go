@@ -10,15 +10,14 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	apiserver "github.com/rivermark/sketchmon/internal/api/server"
+	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/connlimit"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/lab/policy"
@@ -130,11 +129,11 @@ func parseRegionLabels(assignments []string) (map[string]traffic.Labels, error) 
 
 func (o *simulateOptions) run(command *cobra.Command) error {
 	// The report's directory and the address are checked first, because a run can take minutes.
-	reportFile, err := renameio.NewPendingFile(o.reportPath, renameio.WithTempDir(filepath.Dir(o.reportPath)), renameio.WithPermissions(0o644))
+	reportFile, err := atomicfile.Create(o.reportPath, 0o644)
 	if err != nil {
 		return fmt.Errorf("create the report %s: %w", o.reportPath, err)
 	}
-	defer func() { _ = reportFile.Cleanup() }()
+	defer reportFile.Discard()
 	var listener net.Listener
 	if o.listenAddress != "" {
 		if listener, err = network.ListenTCP(o.listenAddress); err != nil {
@@ -161,7 +160,7 @@ func (o *simulateOptions) run(command *cobra.Command) error {
 	if err := cmp.Or(writeReport(reportFile, report), report.WriteText(command.OutOrStdout())); err != nil {
 		return err
 	}
-	if err := reportFile.CloseAtomicallyReplace(); err != nil || listener == nil {
+	if err := reportFile.Commit(); err != nil || listener == nil {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Serving http://%s. Press Ctrl-C to stop.\n", listener.Addr())

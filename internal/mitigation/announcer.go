@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
+	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
@@ -194,7 +194,7 @@ func (a *announcer) storeState(routes map[string]bool) error {
 	if err != nil || a.StatePath == "" || bytes.Equal(data, a.stored) {
 		return err
 	}
-	if err := renameio.WriteFile(a.StatePath, data, 0o600); err != nil {
+	if err := atomicfile.WriteFile(a.StatePath, data, 0o600); err != nil {
 		return fmt.Errorf("store the announced routes: %w", err)
 	}
 	a.stored = data

@@ -1,4 +1,4 @@
-# Killed commands leave temporary files (open), and their cleanup deleted other files (testlinks-3)
+# Killed commands leave temporary files, and their cleanup deleted other files (testlinks-3)
 
 **Found by** the testers of the administration and of the filters.
 
@@ -6,7 +6,9 @@
 
 **Cause.** Each file is written under a random name and then renamed. Only the writer knew that name.
 
-**Test.** `TestKnownBugRepeatKeepsTheTemporaryFileOfAKilledCall` is the expected failure.
+**Fix.** On Linux, `atomicfile` writes with `O_TMPFILE`, and replaces the library everywhere. A file that replaces another has a temporary name only between a link and a rename. On macOS and NFS it has one throughout, as before, and the empty file and the token of a killed `fleet token create` remain too.
+
+**Test.** `TestUncommittedFileHasNoName`.
 
 ## A fix that was undone
 
@@ -23,4 +25,3 @@ A deleted backup is worse than a leftover file, so the commit is undone. `TestRe
 | --- | --- |
 | Skip files that changed in the last minute | A user's file is older, and a paused backup's can be. |
 | A suffix that only this program uses, and a lock until the renaming | The library fixes the name and closes before it renames, so this replaces it in every write of a credential. It also needs locks that work on every network file system. Not tried. |
-| `O_TMPFILE` | It needs `/proc`, and a second path for NFS and macOS. Not tried. |

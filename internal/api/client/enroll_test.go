@@ -12,8 +12,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/apitest"
 	"github.com/rivermark/sketchmon/internal/api/client"
@@ -203,16 +201,5 @@ func TestEnrollReportsDirectionsThatAnEdgeKeeps(t *testing.T) {
 	server.edges[0].Directions = traffic.IngressOnly
 	if err := enroll(directory, "a"); !strings.Contains(fmt.Sprint(err), "keeps its earlier directions") {
 		t.Errorf("enrolling an ingress edge for both directions gives %v, expected an error that names them", err)
-	}
-}
-
-func TestKnownBugRepeatKeepsTheTemporaryFileOfAKilledCall(t *testing.T) {
-	directory := t.TempDir()
-	abandoned, err := renameio.NewPendingFile(client.CredentialPath(directory, "a"), renameio.WithTempDir(directory))
-	testkit.RequireNoError(t, err)
-	testkit.RequireNoError(t, abandoned.File.Close())
-	testkit.RequireNoError(t, startRosterServer(t, &rosterServer{})(directory, "a"))
-	if _, err := os.Stat(abandoned.Name()); err != nil {
-		t.Errorf("Stat of the temporary file returned %v, so the bug is gone: make this a regression test", err)
 	}
 }

@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/google/renameio/v2"
 
+	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/lab/policy"
 	"github.com/rivermark/sketchmon/internal/lab/sim"
@@ -127,11 +127,11 @@ func Prepare(ctx context.Context, w *workload.Workload, options Options) error {
 	if _, err := options.readFile(w, nil); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	file, err := renameio.NewPendingFile(options.Path, renameio.WithTempDir(filepath.Dir(options.Path)), renameio.WithPermissions(0o644))
+	file, err := atomicfile.Create(options.Path, 0o644)
 	if err != nil {
 		return fmt.Errorf("create the replay file %s: %w", options.Path, err)
 	}
-	defer func() { _ = file.Cleanup() }()
+	defer file.Discard()
 	edges, bundles, err := options.simulateEdges(ctx, w)
 	if err != nil {
 		return err
@@ -151,7 +151,7 @@ func Prepare(ctx context.Context, w *workload.Workload, options Options) error {
 	if err := writer.Flush(); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	return file.Commit()
 }
 
 // Load returns the summaries of the edges at edgeIndexes, from the file at options.Path, or else from a simulation of w.

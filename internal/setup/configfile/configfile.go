@@ -8,8 +8,9 @@ import (
 	"reflect"
 	"regexp"
 
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v4"
+
+	"github.com/rivermark/sketchmon/internal/atomicfile"
 )
 
 // Load decodes the YAML file at path over the defaults already in target. An
@@ -79,7 +80,7 @@ func WriteFile(path string, data []byte) error {
 	writeSlots <- struct{}{}
 	defer func() { <-writeSlots }()
 	directory := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(directory), renameio.WithStaticPermissions(0o600)); err != nil {
+	if err := atomicfile.WriteFile(path, data, 0o600); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(directory)
