@@ -111,11 +111,11 @@ groups:
         annotations:
           summary: The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from its shard's median.
       - alert: SketchmonBackupOld
-        # The last values of a day stand for a coordinator that is down. A shard without the setting counts once another has it.
+        # The last values of 15 days, the default retention, stand for a coordinator that is down. A shard without the setting counts once another has it.
         expr: >-
-          abs(time() - max by (shard) (last_over_time(sketchmon_coordinator_backup_timestamp_seconds[1d])))
-          > 2 * min by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[1d]) > 0)
-          or max by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[1d])) == 0
+          abs(time() - max by (shard) (last_over_time(sketchmon_coordinator_backup_timestamp_seconds[15d])))
+          > 2 * min by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[15d]) > 0)
+          or max by (shard) (last_over_time(sketchmon_coordinator_backup_interval_seconds[15d])) == 0
           and on () max(sketchmon_coordinator_backup_interval_seconds) > 0
         for: 15m
         labels: {severity: warning}

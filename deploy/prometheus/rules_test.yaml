@@ -157,6 +157,18 @@ tests:
         eval_time: 40m
         exp_samples: [{labels: '{shard="1"}', value: 1}, {labels: '{shard="2"}', value: 1}, {labels: '{shard="3"}', value: 1}]
 
+  - name: a daily backup becomes old two days after its only scheduler went down
+    interval: 1h
+    input_series:
+      - {series: 'sketchmon_coordinator_backup_timestamp_seconds{shard="0", machine="a"}', values: 60 stale}
+      - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="0", machine="a"}', values: 86400 stale}
+      - {series: 'sketchmon_coordinator_backup_interval_seconds{shard="0", machine="b"}', values: 0x50}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="SketchmonBackupOld"}', eval_time: 47h, exp_samples: []}
+      - expr: count(ALERTS{alertstate="firing", alertname="SketchmonBackupOld"})
+        eval_time: 49h
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: no backup is old in a cluster that schedules none
     interval: 1m
     input_series:
