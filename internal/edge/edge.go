@@ -250,6 +250,9 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	if e.finiteInput != nil {
 		return e.finishInput(ctx)
 	}
+	if e.lastEpoch == nil {
+		e.deliverRows(context.WithoutCancel(ctx), stopDeliveryTimeout)
+	}
 	return nil
 }
 
@@ -359,7 +362,7 @@ func (e *edge) finishInput(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return errors.New("stopped before the whole input was delivered")
 	}
-	e.deliverRows(ctx)
+	e.deliverRows(ctx, rowDeliveryTimeout)
 	first, last := e.finiteInput.Epochs()
 	e.lossMutex.Lock()
 	defer e.lossMutex.Unlock()

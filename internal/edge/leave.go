@@ -63,7 +63,7 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 	if _, refillCount := e.spool.CountRetained(); refillCount > 0 {
 		e.Logger.Warn("leaving before the restored shard has taken every summary again; their epochs may stay missing", "summary_count", refillCount)
 	}
-	e.deliverRows(ctx)
+	e.deliverRows(ctx, rowDeliveryTimeout)
 	// A clock that is behind would end the coverage before the traffic.
 	if e.uplink.HasClockOffset() {
 		lastEpoch = join.UnknownEpoch

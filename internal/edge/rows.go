@@ -16,6 +16,8 @@ const (
 	rowSpoolDivisor = 4
 	// rowDeliveryTimeout is how long an edge that ends for good waits for its last sample rows to be stored.
 	rowDeliveryTimeout = 5 * time.Second
+	// stopDeliveryTimeout replaces it for an edge that is only stopped. That may be a restart, which must be brief.
+	stopDeliveryTimeout = time.Second
 )
 
 // newRowSender needs the spool and the sample memories.
@@ -39,9 +41,9 @@ func (e *edge) queueRows(epoch traffic.Epoch, measurements []meter.Measurement, 
 	e.rows.AddEpoch(sealed)
 }
 
-// deliverRows follows the last summary of an edge that will not run again.
-func (e *edge) deliverRows(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, rowDeliveryTimeout)
+// deliverRows follows the last summary of an edge that may not run again.
+func (e *edge) deliverRows(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	e.rows.Deliver(ctx)
 }
