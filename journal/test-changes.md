@@ -98,7 +98,10 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `SketchmonBackupOld` fires for a shard without `backups` if another has it | Stricter: the manual promises it, the earlier cases remain, and a cluster without any backups must stay silent. The rules pass `promtool test rules`. |
 | The model lets `changes` omit a key within `max_omitted_difference` if a period came from rows unasked | Looser, by a bound that the answer states. |
 | The model dates a repeated enrollment from an earlier open blind span, and opens one from the start for a forced shard that never had a host | Looser only in allowing more epochs to be marked. The second follows the code's rule, which the manual does not state. |
-| The model excuses rows from before a move if their host left while a shard was cut off | **Weaker:** those rows are lost, though named as missing. It is now a known issue. |
+| The model excuses rows from before a move if their host left while a shard was cut off | **Weaker,** and removed. The system was at fault. |
+| The fault checker records a change whose calls all failed only if the first shard has it | **Awaits a second reader.** Its author's view: giving up is still a violation, and a call that succeeds is recorded as before. Only a run that has already failed loses the false reports that followed. An update or a map without a reply gets every date that it can have. A failed enrollment or join is still recorded as made. No run has reached the new branches. |
+| The scenario `known-bug-future-summary-blocks-moves` became `fences/future-summary-*`, and `limit-empty-refuses-...` became `empty-shard-that-no-backup-has` | **Awaits a second reader.** Both now expect success. The first steps the edge's clock, instead of starting it wrong. |
+| The script's `crash-leader` stops after one coordinator | **Awaits a second reader.** It also crashed each successor that was elected meanwhile. Its one scenario has the same output. |
 
 ## `test/finds`
 
