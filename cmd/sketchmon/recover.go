@@ -93,12 +93,15 @@ func newForceCommand() *cobra.Command {
 func newEmptyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "empty --config FILE", Short: "Restart a shard that has lost all data and has no backup", Args: cobra.NoArgs}
 	confirmLoss := addLossFlag(command)
-	peers := command.Flags().StringSlice("peer", nil, "peer `addresses` of running coordinators of other shards (default: first_shard_peers)")
+	var source coordinator.MemberSource
+	command.Flags().StringSliceVar(&source.PeerAddresses, "peer", nil, "peer `addresses` of running coordinators of other shards (default: first_shard_peers)")
+	command.Flags().StringToStringVar(&source.Members, "members", nil, "`NAME=PEER_ADDRESS` of each coordinator of this shard, if no other shard knows it")
+	command.MarkFlagsMutuallyExclusive("peer", "members")
 	return setCoordinatorAction(command, func(config coordinator.Config, _ []string) error {
 		loss := fmt.Sprintf("Everything that only shard %d had will be lost: its summaries and history, and on shard 0 the past alerts.\n"+
 			"Move any data directory of its other coordinators away.\n%s", config.Shard, refillNotice+copyNotice)
 		return confirmLoss(loss, func() error {
-			return coordinator.CreateEmptyShard(command.Context(), config, *peers, coordinator.Options{})
+			return coordinator.CreateEmptyShard(command.Context(), config, source, coordinator.Options{})
 		})
 	})
 }

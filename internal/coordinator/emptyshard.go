@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -16,21 +18,37 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 )
 
-// CreateEmptyShard writes to config's data directory a copy of its shard that has no data. It takes the
-// shard's members from a running coordinator of another shard, at peerAddresses or else at FirstShardPeers.
-func CreateEmptyShard(ctx context.Context, config Config, peerAddresses []string, options Options) error {
+// MemberSource tells CreateEmptyShard the members of a shard.
+type MemberSource struct {
+	// PeerAddresses are those of running coordinators of other shards. The default is Config.FirstShardPeers.
+	PeerAddresses []string
+	// Members has the peer address of each member by name, for a shard that no other knows. With it, nobody is asked.
+	Members map[string]string
+}
+
+// CreateEmptyShard writes to config's data directory a copy of its shard that has no data.
+func CreateEmptyShard(ctx context.Context, config Config, source MemberSource, options Options) error {
 	options = options.applyDefaults()
 	replicaConfig, err := config.LoadReplicaConfig()
 	if err != nil {
 		return err
 	}
 	replicaConfig.FileSystem = options.FileSystem
+	if len(source.Members) > 0 {
+		shard, err := describeDeclaredShard(config, source.Members)
+		if err != nil {
+			return err
+		}
+		return replica.CreateGeneration(replicaConfig, listReplicaMembers(shard, config), options.Now())
+	}
+	peerAddresses := source.PeerAddresses
 	if len(peerAddresses) == 0 {
 		peerAddresses = config.FirstShardPeers
 	}
 	pool := peer.NewPool(append(replicaConfig.DialOptions, grpc.WithContextDialer(options.Dial)), config.AddressOverrides)
 	defer pool.Close()
-	err = fmt.Errorf("no coordinator has listed the members of shard %d; give --peer, with the peer address of a running coordinator of another shard", config.Shard)
+	err = fmt.Errorf("no coordinator has listed the members of shard %d; give --peer, with the peer address of a running coordinator of another shard, "+
+		"or --members if none knows the shard", config.Shard)
 	for _, address := range peerAddresses {
 		shard, fetchErr := fetchShard(ctx, pool, address, config.Shard)
 		if fetchErr == nil {
@@ -39,6 +57,26 @@ func CreateEmptyShard(ctx context.Context, config Config, peerAddresses []string
 		err = errors.Join(err, fetchErr)
 	}
 	return err
+}
+
+// describeDeclaredShard returns the shard with the peer addresses of members. Until a member has published
+// its ingest address, that has the port of config's.
+func describeDeclaredShard(config Config, members map[string]string) (shard catalog.Shard, _ error) {
+	if len(members)%2 == 0 || members[config.Name] == "" {
+		return shard, fmt.Errorf("--members has %d names, expected an odd number that includes %q", len(members), config.Name)
+	}
+	_, ingestPort, err := net.SplitHostPort(config.Ingest.Address())
+	if err != nil {
+		return shard, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		host, _, err := net.SplitHostPort(members[name])
+		if err != nil {
+			return shard, fmt.Errorf("--members has no peer address for %q: %w", name, err)
+		}
+		shard.Members = append(shard.Members, catalog.Member{Name: name, PeerAddress: members[name], IngestAddress: net.JoinHostPort(host, ingestPort)})
+	}
+	return shard, nil
 }
 
 // fetchShard returns the entry with the given number in the shard map of the coordinator at address.

@@ -31,7 +31,7 @@ func TestShardWithoutABackupMarksItsLostHistory(t *testing.T) {
 		epoch := firstEpoch + 20
 		c.endEpoch(epoch, midEpoch)
 		testkit.RequireNoError(t, os.RemoveAll(second.config.DataDirectory))
-		testkit.RequireNoError(t, coordinator.CreateEmptyShard(t.Context(), second.config, nil, coordinator.Options{Now: c.readRestoreTime, Dial: testNetwork.dial}))
+		testkit.RequireNoError(t, coordinator.CreateEmptyShard(t.Context(), second.config, coordinator.MemberSource{}, coordinator.Options{Now: c.readRestoreTime, Dial: testNetwork.dial}))
 		second.start()
 		c.activate()
 		c.waitForRoster(2)

@@ -87,10 +87,23 @@ func (n *Node) CreateEmpty(sourceShard int) error {
 	for _, source := range n.cluster.Shards[sourceShard] {
 		addresses = append(addresses, source.Config.Peer.Address())
 	}
+	return n.createEmpty(coordinator.MemberSource{PeerAddresses: addresses})
+}
+
+// CreateEmptyWithMembers is CreateEmpty with --members.
+func (n *Node) CreateEmptyWithMembers() error {
+	members := map[string]string{}
+	for _, member := range n.cluster.Shards[n.Config.Shard] {
+		members[member.Config.Name] = member.Config.Peer.Address()
+	}
+	return n.createEmpty(coordinator.MemberSource{Members: members})
+}
+
+func (n *Node) createEmpty(source coordinator.MemberSource) error {
 	n.EraseDisk()
 	options := coordinator.Options{Now: n.ReadClock, Dial: n.cluster.network.Dial}
 	return n.EditDataDirectory(func(string) error {
-		return coordinator.CreateEmptyShard(n.cluster.t.Context(), n.Config, addresses, options)
+		return coordinator.CreateEmptyShard(n.cluster.t.Context(), n.Config, source, options)
 	})
 }
 

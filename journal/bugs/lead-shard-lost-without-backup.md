@@ -17,3 +17,5 @@ Found by the tester of the operator's tools, by reading.
 ## Since activation
 
 `recover empty` replaces the procedure with a scratch directory, and also works for shard 0. See [activation](../activation.md).
+
+It first refused a shard that was added after every remaining backup, since no catalog had its members. `--members` now declares them.

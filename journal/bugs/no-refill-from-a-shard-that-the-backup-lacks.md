@@ -20,4 +20,4 @@ After any recovery the list has every shard, so an edge sends again what an unli
 
 ## Test
 
-The scenario `edges-return-from-a-shard-that-the-backup-lacks`. `limit-empty-refuses-a-shard-that-no-backup-has` shows what remains.
+The scenario `edges-return-from-a-shard-that-the-backup-lacks`. `empty-shard-that-no-backup-has` covers its recovery.

@@ -18,4 +18,4 @@ Skipping the others at every start of a copy was rejected by reasoning. An old c
 
 ## Test
 
-The case "a restarted copy" of `TestPlanRefusesWhatCouldForkTheCatalog`.
+The case "a restarted copy" of `TestPlanRefusesWhatCouldForkTheCatalog`, and the scenario `limit-restarted-copy-waits-for-its-members`.

@@ -122,9 +122,13 @@ func startDrill(s *Scenario, line *Line) (_ string, err error) {
 	return "", err
 }
 
-// createEmpty is "empty shard=N [source=N]". It erases the shard, which learns its members from the shard source, and starts nothing.
+// createEmpty is "empty shard=N [source=N | list-members]". It erases the shard, which learns its members from the shard
+// source or from the command, and starts nothing.
 func createEmpty(s *Scenario, line *Line) (string, error) {
 	_, _ = eraseDisks(s, line) // never fails
+	if line.Flag("list-members") {
+		return "", s.ListSelectedNodes(line)[0].CreateEmptyWithMembers()
+	}
 	return "", s.ListSelectedNodes(line)[0].CreateEmpty(line.Int("source", 0))
 }
 
