@@ -88,7 +88,7 @@ func Apply(db pebble.Reader, batch *pebble.Batch, encoded []byte, mayStore func(
 		id, marker := segmentID{minute: traffic.Epoch(segment.GetMinute()), direction: traffic.Direction(segment.GetDirection())}, segment.GetMarker()
 		isRepeated := slices.ContainsFunc(ids, func(other segmentID) bool { return other.minute == id.minute && other.direction == id.direction })
 		if isRepeated || segment.GetMinute() < horizons.GetFirstMinute() || id.minute != samplerow.FindMinute(id.minute) || segment.GetDirection() >= traffic.DirectionCount ||
-			!hasEqualLists(segment) {
+			!hasValidLists(segment) {
 			return fmt.Errorf("%w: the segment of epoch %d is malformed, repeated or expired", ErrRefused, id.minute)
 		}
 		index, err := ReadIndex(db, id.minute, id.direction)
@@ -113,13 +113,14 @@ func Apply(db pebble.Reader, batch *pebble.Batch, encoded []byte, mayStore func(
 	return err
 }
 
-// hasEqualLists reports whether the lists of segment that share their indexes have equal lengths. Readers rely on that.
-func hasEqualLists(segment *rowpb.Segment) bool {
+// hasValidLists reports whether the lists of segment that share their indexes have equal lengths, and each tier exists. Readers rely on that.
+func hasValidLists(segment *rowpb.Segment) bool {
 	chunks, pages := segment.GetMarker().GetChunks(), segment.GetMarker().GetPages()
 	hasLength := func(length int, lists ...[]uint32) bool {
 		return !slices.ContainsFunc(lists, func(list []uint32) bool { return len(list) != length })
 	}
 	return hasLength(len(segment.GetChunks()), chunks.GetTiers(), chunks.GetFirstCustomers(), chunks.GetLastCustomers(), chunks.GetRowCounts()) &&
+		!slices.ContainsFunc(chunks.GetTiers(), func(tier uint32) bool { return tier >= samplerow.TierCount }) &&
 		hasLength(len(segment.GetPages()), pages.GetFirstEdges(), pages.GetLastEdges()) &&
 		!slices.ContainsFunc(segment.GetMarker().GetGroups(), func(group *rowpb.Group) bool {
 			return !hasLength(len(group.GetRisenWeights()), group.GetRisenCustomers())
@@ -148,7 +149,7 @@ func raiseHorizons(batch *pebble.Batch, previous, target *rowpb.Horizons) error 
 	}
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(next)
 	err = errors.Join(err, batch.Set([]byte{KeyPrefix, kindHorizons}, value, nil))
-	for _, kind := range []byte{kindCoarseChunk, kindFineChunk, kindMarker, kindPage, kindConflicts} {
+	for _, kind := range append([]byte{kindConflicts}, segmentKinds...) {
 		if first, end := selectHorizon(previous, kind), selectHorizon(next, kind); first < end {
 			err = errors.Join(err, batch.DeleteRange(encodeMinuteKey(kind, first), encodeMinuteKey(kind, end), nil))
 		}

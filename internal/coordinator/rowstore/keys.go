@@ -20,16 +20,26 @@ import (
 // KeyPrefix is the first byte of every key of this package.
 const KeyPrefix = 'w'
 
-// The second byte of each key.
+// The second byte of each key. Pebble stores a small value in one block with the next one, however large, and reads whole blocks.
+// So the chunks of each tier, which are smaller than those of the one before, are followed only by smaller values.
 const (
-	kindCoarseChunk = 'c'
-	kindFineChunk   = 'f'
-	kindHorizons    = 'h'
-	kindMarker      = 'm'
-	kindPage        = 'p'
-	kindTable       = 't'
-	kindConflicts   = 'x'
+	kindPage = 'a'
+	// kindFineChunk is that of tier 0. Each further tier has the next letter.
+	kindFineChunk = 'b'
+	kindHorizons  = 'h'
+	kindMarker    = 'm'
+	kindTable     = 't'
+	kindConflicts = 'x'
 )
+
+// segmentKinds are those of the keys of a segment.
+var segmentKinds = func() []byte {
+	kinds := []byte{kindPage, kindMarker}
+	for tier := range uint32(samplerow.TierCount) {
+		kinds = append(kinds, selectChunkKind(tier))
+	}
+	return kinds
+}()
 
 // ErrDeleted indicates a value that was deleted or replaced during a read. The caller repeats the read.
 var ErrDeleted = errors.New("the sample rows were deleted during the read")
@@ -58,12 +68,7 @@ func decodeMarkerKey(key []byte) segmentID {
 	return segmentID{traffic.Epoch(binary.BigEndian.Uint64(key[2:])), traffic.Direction(key[10]), binary.BigEndian.Uint32(key[11:])}
 }
 
-func selectChunkKind(tier uint32) byte {
-	if tier == 0 {
-		return kindFineChunk
-	}
-	return kindCoarseChunk
-}
+func selectChunkKind(tier uint32) byte { return kindFineChunk + byte(tier) }
 
 // encodeTableKey orders the tables of each direction by their epochs.
 func encodeTableKey(direction traffic.Direction, id uint64) []byte {
@@ -186,7 +191,7 @@ func FindFirstMinute(db pebble.Reader) (minute traffic.Epoch, exists bool, _ err
 
 // EstimateBytes returns about the size on disk of the minutes from horizons on, without those in memtables.
 func EstimateBytes(db *pebble.DB, horizons *rowpb.Horizons) (total uint64, err error) {
-	for _, kind := range []byte{kindCoarseChunk, kindFineChunk, kindMarker, kindPage} {
+	for _, kind := range segmentKinds {
 		byteCount, err := db.EstimateDiskUsage(encodeMinuteKey(kind, selectHorizon(horizons, kind)), []byte{KeyPrefix, kind + 1})
 		if err != nil {
 			return 0, err

@@ -124,7 +124,10 @@ func TestEachEdgeEpochIsStoredOnce(t *testing.T) {
 	repeated, _ := f.buildSegment(firstMinute, newBlocks(1, 3))
 	uneven, _ := f.buildSegment(firstMinute, newBlocks(1, 4))
 	uneven.Marker.Chunks.RowCounts = nil
+	tooCoarse, _ := f.buildSegment(firstMinute, newBlocks(1, 5))
+	tooCoarse.Marker.Chunks.Tiers[0] = samplerow.TierCount
 	for name, err := range map[string]error{
+		"a tier that does not exist":   f.apply(&rowpb.Command{Segments: []*rowpb.Segment{tooCoarse}}),
 		"lists of unequal lengths":     f.apply(&rowpb.Command{Segments: []*rowpb.Segment{uneven}}),
 		"an overlapping segment":       f.storeBlocks(firstMinute, newBlocks(1, 1, 2)),
 		"another shard's edge":         f.storeBlocks(firstMinute, newBlocks(foreignEdge, 0)),
