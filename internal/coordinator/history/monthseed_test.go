@@ -29,9 +29,9 @@ type MonthSeed struct {
 
 // drawTable returns the table of edges in one period, at a time of day. Every key has traffic, which varies by a tenth between periods.
 func (s MonthSeed) drawTable(random *rand.Rand, edges []traffic.Edge, dayShare float64) *table {
-	t := &table{coverage: coverage.NewTally()}
+	t, dayFactor := &table{coverage: coverage.NewTally(), entries: make([]summary.Entry, 0, s.CustomerCount)}, 1+0.5*math.Sin(2*math.Pi*dayShare)
 	addEntry := func(key traffic.Key, meanPackets, weight float64) {
-		packets := math.Round(meanPackets * (1 + 0.5*math.Sin(2*math.Pi*dayShare)) * (0.9 + 0.2*random.Float64()))
+		packets := math.Round(meanPackets * dayFactor * (0.9 + 0.2*random.Float64()))
 		t.entries = append(t.entries, summary.Entry{Key: key, Counts: summary.Counts{
 			Packets: interval.Estimate{Value: packets, Variance: weight * packets}, Bytes: interval.Estimate{Value: 800 * packets, Variance: 1e6 * weight * packets},
 		}})
