@@ -19,11 +19,13 @@ Seven packages held a `*member.Member`, and through it the store, the Raft node,
 
 | Option | Verdict |
 | --- | --- |
-| One interface for each package | Not taken. That of `catalogsync` would have nearly 40 methods, and be the same service locator under another name. |
+| One interface for each package | Not taken. That of `catalogsync` would have 34 methods, and be the same service locator under another name. |
 | Split `Member` into a type for each role | Not taken. Calls need the polls, the generations and the store, and polls need the calls, so the types would refer to each other. |
 | Each package declares an interface for each role, with only the methods that it calls | Chosen. A type has a field for each role that it uses. `Member` implements most roles, and `test/layout` keeps its name out of the parts. The cost is a `dependencies.go` in each package, and those resemble each other. |
 
-A search for functions that read the store's state twice found three in which that served no purpose: the status, its report, and the download of a customer map. The others read it again on purpose, after a barrier, a proposal or a read that retention can overtake.
+A search for functions that read the store's state twice found five in which that served no purpose: the status, its report, `QueryShard`, a new session, and the download of a customer map. Others read it again after a barrier, a proposal, a call, or a read that retention can overtake. A request can still read it once more in a helper, such as the check of a feature version, which never falls.
+
+Grouping the coordinator's parts into `control`, `storage` and `read` directories was considered and not done. It changes only import paths, in most files of the coordinator, and `test/layout` already checks the direction of the imports.
 
 ## Speed
 

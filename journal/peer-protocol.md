@@ -20,7 +20,7 @@ The planners' statistics and limits were gob, and became JSON too. A protobuf mi
 
 ## Typing the calls that carry JSON
 
-29 methods took or returned `peerpb.JSON`. Only a comment named the Go type, and about 90 call sites encoded or decoded it, so a mismatch compiled and then decoded to zero values. Release 94e35a2e serves 28 of them, and a rolling upgrade needs them in both directions.
+29 methods took or returned `peerpb.JSON`. Only a comment named the Go type, and 85 lines encoded or decoded it, so a mismatch compiled and then decoded to zero values. Release 94e35a2e serves 28 of them, and a rolling upgrade needs them in both directions.
 
 | Option | Result |
 | --- | --- |

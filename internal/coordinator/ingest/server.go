@@ -277,8 +277,8 @@ func (s *Server) BacklogCount() int { return s.Backfill.CountBacklog() }
 func (s *Server) addSession(added *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	sessions := s.sessions[added.edge]
-	added.route = s.findRoute(s.config.Store.State().Catalog, added.edge, s.config.Now())
+	current, sessions := s.config.Store.State().Catalog, s.sessions[added.edge]
+	added.route = s.findRoute(current, added.edge, s.config.Now())
 	if len(sessions) > 0 {
 		s.replaceRoute(sessions, added.route)
 	} else {
@@ -293,7 +293,7 @@ func (s *Server) addSession(added *session) {
 	if setQueries := s.Relay.selectQueries(added); setQueries != nil {
 		added.updateUnsent(setQueries)
 	}
-	if setRelays := s.selectRelays(s.config.Store.State().Catalog, added); setRelays != nil {
+	if setRelays := s.selectRelays(current, added); setRelays != nil {
 		added.updateUnsent(setRelays)
 	}
 	s.sendInitialState(added, nil)

@@ -154,13 +154,12 @@ func (r *Router) QueryShard(ctx context.Context, message *peerpb.QueryRequest) (
 	if message.IsBudgeted {
 		ctx = r.Budget.Attach(ctx)
 	}
-	minRevision := message.MinRevision
+	minRevision, read := message.MinRevision, newConfirmedRead(r.store.State())
 	isFromFollower := int(message.Sender.GetShard()) == r.shard
 	if isFromFollower {
 		// The follower's barrier is likely to show what this replica has by now.
-		minRevision = max(minRevision, r.store.State().Epoch(request.Epoch).Revision())
+		minRevision = max(minRevision, read.state.Epoch(request.Epoch).Revision())
 	}
-	read := newConfirmedRead(r.store.State())
 	switch {
 	case message.IsRange:
 		var state *store.State
