@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -113,8 +114,25 @@ func (c *Catalog) replaceRefusal(request Join, change *Change) {
 		edge.FirstEpoch = max(edge.FirstEpoch, refused.EndEpoch)
 		return
 	}
+	c.absorbRefusal(refused, edge, change)
+}
+
+// ReplaceRefusals returns the change that enrolls added, a result of PrepareEnrollment. A recovery can have lost the join
+// that followed a refusal, and a host that an operator then enrolls with its credential never repeats that join.
+func (c *Catalog) ReplaceRefusals(added []Edge) Change {
+	change := Change{AddedEdges: added}
+	for index := range added {
+		if refused := c.findRefusedHost(added[index].TokenHash); refused != nil && !refused.IsRemoved() {
+			c.absorbRefusal(refused, &added[index], &change)
+		}
+	}
+	return change
+}
+
+// absorbRefusal makes change erase the record of refused, and gives its epochs to edge, which change adds.
+func (c *Catalog) absorbRefusal(refused, edge *Edge, change *Change) {
 	firstEpoch, _ := c.FindEnrollment(refused.ID)
-	edge.FirstEpoch = min(edge.FirstEpoch, firstEpoch)
+	edge.FirstEpoch = min(cmp.Or(edge.FirstEpoch, firstEpoch), firstEpoch)
 	c.endRefusal(refused, 0, change)
 }
 

@@ -130,7 +130,7 @@ func (a *Admin) CommitEnrollment(ctx context.Context, request peercall.Change[[]
 			return catalog.Change{}, err
 		}
 		added, err := current.PrepareEnrollment(placed, epoch)
-		return catalog.Change{AddedEdges: added}, err
+		return current.ReplaceRefusals(added), err
 	})
 	if err != nil {
 		return nil, err
