@@ -2,7 +2,6 @@ package telemetry
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -45,8 +44,7 @@ type Socket struct {
 	// descriptor is the socket, or -1 once that is closed.
 	descriptor  int
 	bufferBytes int
-	payload     [1 << 16]byte
-	control     [64]byte
+	batch       datagramBatch
 }
 
 func (s *Socket) listen(address string) (err error) {
@@ -103,12 +101,8 @@ func (s *Socket) Address() net.Addr { return s.address }
 func (s *Socket) Start() {
 	s.reader.Go(func() {
 		for {
-			arrival, err := s.ReceiveNext()
-			if err != nil {
+			if _, err := s.ReceiveNext(); err != nil {
 				return
-			}
-			for !arrival.IsZero() {
-				arrival = s.receive()
 			}
 			if s.bufferBytes >= minBatchBufferBytes {
 				time.Sleep(batchInterval)
@@ -117,14 +111,20 @@ func (s *Socket) Start() {
 	})
 }
 
-// ReceiveNext waits for one datagram, and records it.
-func (s *Socket) ReceiveNext() (arrival time.Time, _ error) {
-	for arrival = s.receive(); arrival.IsZero(); arrival = s.receive() {
-		if err := s.waitForDatagram(); err != nil {
-			return arrival, err
+// ReceiveNext waits for a datagram, records all that the socket has, and returns the arrival of the last.
+func (s *Socket) ReceiveNext() (lastArrival time.Time, _ error) {
+	for {
+		arrival, mayHaveMore := s.receive()
+		switch lastArrival = cmp.Or(arrival, lastArrival); {
+		case mayHaveMore:
+		case !lastArrival.IsZero():
+			return lastArrival, nil
+		default:
+			if err := s.waitForDatagram(); err != nil {
+				return lastArrival, err
+			}
 		}
 	}
-	return arrival, nil
 }
 
 // waitForDatagram returns once the socket may have a datagram, or is closed.
@@ -145,41 +145,25 @@ func (s *Socket) waitForDatagram() (err error) {
 
 // ReceiveUntil records the datagrams that arrived before limit, and does not wait.
 func (s *Socket) ReceiveUntil(limit time.Time) {
-	for arrival := s.receive(); !arrival.IsZero() && arrival.Before(limit); {
-		arrival = s.receive()
+	for arrival, _ := s.receive(); !arrival.IsZero() && arrival.Before(limit); {
+		arrival, _ = s.receive()
 	}
 }
 
-// receive records one datagram and returns its arrival time, which is zero if the socket is empty.
-func (s *Socket) receive() time.Time {
+// receive records up to batchLength datagrams, and returns the arrival of the last, which is zero
+// if the socket is empty. mayHaveMore is set if the batch was full.
+func (s *Socket) receive() (lastArrival time.Time, mayHaveMore bool) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
-	length, controlLength, _, sender, err := unix.Recvmsg(s.descriptor, s.payload[:], s.control[:], 0)
-	if err != nil {
-		return time.Time{}
+	count := s.batch.read(s.descriptor)
+	for index := range count {
+		payload, sender, arrival := s.batch.getDatagram(index)
+		// The kernel enables timestamps asynchronously, so a datagram that arrives just after
+		// listen has none. SO_TIMESTAMPNS would report the time of this read for it.
+		lastArrival = cmp.Or(arrival, s.OpenTime).Add(s.ClockOffset)
+		s.handle(payload, sender, lastArrival)
 	}
-	// The kernel enables timestamps asynchronously, so a datagram that arrives just after
-	// listen has none. SO_TIMESTAMPNS would report the time of this read for it.
-	arrival := s.OpenTime
-	if controlLength > 0 {
-		// The only control message starts with seconds and nanoseconds, 8 bytes each.
-		timestamp := s.control[unix.CmsgLen(0):controlLength]
-		arrival = time.Unix(int64(binary.NativeEndian.Uint64(timestamp)), int64(binary.NativeEndian.Uint64(timestamp[8:])))
-	}
-	arrival = arrival.Add(s.ClockOffset)
-	s.handle(s.payload[:length], convertAddress(sender), arrival)
-	return arrival
-}
-
-func convertAddress(address unix.Sockaddr) netip.Addr {
-	switch address := address.(type) {
-	case *unix.SockaddrInet4:
-		return netip.AddrFrom4(address.Addr)
-	case *unix.SockaddrInet6:
-		return netip.AddrFrom16(address.Addr).Unmap()
-	default:
-		return netip.Addr{}
-	}
+	return lastArrival, count == batchLength
 }
 
 // readDropCount returns the number of datagrams that the kernel has dropped on the socket.
