@@ -100,7 +100,16 @@ The goal was twice the faster of goflow2 and nfacctd. The limit is about 220 ns 
 | No digest lookup for the next datagram in a sequence | 6.3% of the profile | absent |
 | Size the digests' map in advance; an array of recent interface names | 6.8% and 3.2% of the profile | not measured by themselves |
 
-I expected wake-ups to be nearly all of the cost at a low rate, and they were about a quarter. I did not profile the rest, which probably is the seal and the first touch of the sample memory and the tables in a run of one epoch. At saturation the profile is flat: 27% kernel, 17% tables, about 20% decoding. `recvmmsg` was not tried.
+I expected wake-ups to be nearly all of the cost at a low rate, and they were about a quarter. At saturation the profile is flat: 27% kernel, 17% tables, about 20% decoding.
+
+A later profile at 100,000 records/s had 18% in `unix.Recvmsg`, which also calls `getsockopt` and allocates an address for each datagram, 14% in the runtime's scheduler and monitor, 21% in the tables, 6% in the sample memory and 4% in the seal. The seal was thus a wrong guess. These are three alternating runs of 20 s each, at a load average of 40 to 140:
+
+| Change | Million records a CPU second, before | After | Kept |
+| --- | --- | --- | --- |
+| `recvmmsg`, 32 datagrams a call, without telling the runtime | 1.22, 1.32, 1.19 | 1.42, 1.44, 1.38 | Yes |
+| Then read every 8 ms, not 4 | 1.41, 1.46, 1.40 | 1.57, 1.50, 1.56 | No: it halves the burst that the socket's buffer holds |
+
+nfacctd had 0.87, 0.84 and 0.79 million beside the first row, so the edge is at 1.6 to 1.8 times that, and was at 1.4 to 1.6. The goal of 2 is missed at this rate. The edge fills six tables and its sample memory, where nfacctd fills one table.
 
 Two early runs shared one network namespace and so one port, and were discarded.
 

@@ -106,3 +106,11 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 ## `test/finds`
 
 Its scripts were deleted, ported or rewritten on one harness. [That file](process-tests.md) lists each case, and what became weaker.
+
+## NetFlow templates, and the reasons of a gap
+
+| Change | Strictness |
+| --- | --- |
+| Two cases of `TestRealExporterReachesCluster` that lose datagrams and expect `counted_loss` declare `fixed_templates`. A new case has the same loss without it, and expects `template_unconfirmed`. | The loss, the timing and the check of the bounds are the same. Not checked by anyone else yet. |
+| Two unit tests expect `template_unconfirmed` after a gap and after a restart of the edge, where they expected a complete epoch. | Follows the fix; the counts are unchanged. |
+| Four tests of gaps also expect the epochs of each reason, and two lines of a table no longer say `first cause`. | Stricter. |
