@@ -194,9 +194,6 @@ func (u *Uplink) runStream(ctx context.Context, l *link) (err error) {
 
 // exchangeMessages serves stream until it fails. cancel ends ctx, and with it stream.
 func (u *Uplink) exchangeMessages(ctx context.Context, cancel context.CancelCauseFunc, l *link, stream reportStream, connection grpc.ClientConnInterface) error {
-	// The watchdog is a timer, because Send blocks while the peer's window is full.
-	watchdog := time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
-	defer watchdog.Stop()
 	u.config.Metrics.streams.Inc()
 	defer u.config.Metrics.streams.Dec()
 	u.mutex.Lock()
@@ -216,7 +213,7 @@ func (u *Uplink) exchangeMessages(ctx context.Context, cancel context.CancelCaus
 			u.handleMessage(l, message)
 		}
 	}()
-	u.sendMessages(ctx, l, stream, watchdog)
+	u.sendMessages(ctx, cancel, l, stream)
 	<-receiverDone
 	return context.Cause(ctx)
 }
@@ -240,16 +237,21 @@ func (u *Uplink) attachPeakLoads(l *link, message *ingestpb.EdgeMessage) *ingest
 }
 
 // sendMessages returns when the stream has failed; Recv reports the cause.
-func (u *Uplink) sendMessages(ctx context.Context, l *link, stream reportStream, watchdog *time.Timer) {
+func (u *Uplink) sendMessages(ctx context.Context, cancel context.CancelCauseFunc, l *link, stream reportStream) {
+	// The watchdog is a timer, because Send blocks while the peer's window is full.
+	var watchedSince time.Time
+	stopWatchdog := func() bool { return false }
+	defer func() { stopWatchdog() }()
 	for {
 		u.releaseSummaries(l)
 		message, feed, wakeAt := u.buildMessage(l)
 		message = u.attachPeakLoads(l, message)
 		u.mutex.Lock()
-		if l.awaitingSince.IsZero() {
-			watchdog.Stop()
-		} else {
-			watchdog.Reset(time.Until(l.awaitingSince.Add(silenceTimeout)))
+		if !l.awaitingSince.Equal(watchedSince) {
+			stopWatchdog()
+			if watchedSince = l.awaitingSince; !watchedSince.IsZero() {
+				stopWatchdog = time.AfterFunc(time.Until(watchedSince.Add(silenceTimeout)), func() { cancel(errSilent) }).Stop
+			}
 		}
 		u.mutex.Unlock()
 		if feed != nil && stream.(*relayStream).sendFeed(feed) != nil || message != nil && stream.Send(message) != nil {
