@@ -18,7 +18,7 @@ import (
 // timerSlack is how late the kernel may end a thread's sleep. It does not apply to an epochTimer.
 const timerSlack = 5 * time.Millisecond
 
-// reduceWakeups sets config.Sleep, config.Wake and the process's timer slack. The caller closes the result after edge.Run.
+// reduceWakeups sets config.Sleep, config.Wake, config.Dial and the process's timer slack. The caller closes the result after edge.Run.
 func reduceWakeups(config *edge.Config) (io.Closer, error) {
 	timer, err := newEpochTimer()
 	if err != nil {
@@ -26,6 +26,7 @@ func reduceWakeups(config *edge.Config) (io.Closer, error) {
 	}
 	config.Sleep = timer.sleep
 	config.Wake = timer.wake
+	config.Dial = dialRawConn
 	relaxTimers()
 	return timer.file, nil
 }
