@@ -24,7 +24,7 @@ type Meter struct {
 	maxPacketBytes uint32
 	// stallTimeout is the longest that Collect waits for workers to call End.
 	stallTimeout time.Duration
-	// isPreallocated moves the growth of the tables off the packet path.
+	// isPreallocated moves the clearing and the growth of the tables off the packet path.
 	isPreallocated bool
 
 	// mutex protects the fields below. Workers never acquire it.
@@ -83,9 +83,10 @@ func (m *Meter) grantLease(worker *Worker, schedule *schedule) {
 	} else {
 		recorder = new(Recorder)
 	}
-	// This Reset clears the tables, so that the worker's Reset with the final settings is short.
-	recorder.Reset(*schedule.latest.Load(), 0)
+	// This Reset clears the tables, so that the worker's Reset with the final settings is short. Any other
+	// worker clears them itself, which also brings them into the cache.
 	if m.isPreallocated {
+		recorder.Reset(*schedule.latest.Load(), 0)
 		recorder.set.Preallocate()
 	}
 	var seed [8]byte

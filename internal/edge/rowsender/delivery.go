@@ -117,20 +117,34 @@ func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _
 	return true, nil
 }
 
+// countRows returns the rows of direction that the headers of records state.
+func countRows(records []*rowpb.SpoolRecord, direction traffic.Direction) (rowCount int) {
+	for _, record := range records {
+		if count, err := samplerow.CheckBlockHeader(record.GetBlock()); err == nil && record.GetBlock().GetDirection() == uint32(direction) {
+			rowCount += count
+		}
+	}
+	return rowCount
+}
+
 // mergeRecords returns one block for each direction of a minute's records. It omits a block that it cannot decode.
 func mergeRecords(records []*rowpb.SpoolRecord) (messages []*rowpb.Block) {
 	var blocks [traffic.DirectionCount]*samplerow.Block
 	var unverifiedEpochs, verifiedEpochs []int64
+	var decoder samplerow.BlockDecoder
 	for _, record := range records {
 		unverifiedEpochs = append(unverifiedEpochs, record.GetUnverifiedEpochs()...)
 		verifiedEpochs = append(verifiedEpochs, record.GetVerifiedEpochs()...)
-		switch block, err := samplerow.DecodeBlock(record.GetBlock()); {
-		case err != nil:
-		case blocks[block.Direction] == nil:
-			blocks[block.Direction] = block
-		default:
-			blocks[block.Direction].Append(block)
+		block, err := decoder.DecodeBlock(record.GetBlock())
+		if err != nil {
+			continue
 		}
+		if blocks[block.Direction] == nil {
+			// Columns that grow by appending would be most of a quiet edge's garbage.
+			rows := samplerow.RowLayout.ReserveFrame(countRows(records, block.Direction))
+			blocks[block.Direction] = &samplerow.Block{Minute: block.Minute, Direction: block.Direction, Rows: rows}
+		}
+		blocks[block.Direction].Append(block)
 	}
 	for _, block := range blocks {
 		if block == nil {

@@ -181,7 +181,7 @@ func (d *drawing) selectRows(random *rand.Rand) Frame {
 		weight, _, _ := d.selectWeight(&c.Sample)
 		return countRows(&c, weight) == 0
 	})
-	rows := RowLayout.reserveFrame(len(d.candidates))
+	rows := RowLayout.ReserveFrame(len(d.candidates))
 	for index := range d.candidates {
 		c := &d.candidates[index]
 		weight, isProtected, _ := d.selectWeight(&c.Sample)

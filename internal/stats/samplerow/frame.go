@@ -73,8 +73,8 @@ type Layout []uint64
 // NewFrame returns an empty frame.
 func (l Layout) NewFrame() Frame { return make(Frame, len(l)) }
 
-// reserveFrame returns an empty frame with room for length elements, in one allocation.
-func (l Layout) reserveFrame(length int) Frame {
+// ReserveFrame returns an empty frame with room for length elements, in one allocation.
+func (l Layout) ReserveFrame(length int) Frame {
 	frame, values := l.NewFrame(), make([]uint64, length*len(l))
 	for column := range frame {
 		frame[column], values = values[:0:length], values[length:]

@@ -74,18 +74,27 @@ func findSafeQuantum(tables []Table, sources []sketch.Table, quantum float64, by
 	}
 	// Named keys alone can exceed a small budget. A few entries are sent nevertheless.
 	bitBudget := 8 * float64(max(byteBudget, 256))
-	for ; quantum < maxCount; quantum *= growthFactor {
+	isSafe := func(quantum float64) bool {
 		var expectedBits, variance float64
 		for i := range profiles {
 			tableBits, tableVariance := profiles[i].boundSize(&tables[i], quantum)
 			expectedBits += tableBits
 			variance += tableVariance
 		}
-		if expectedBits+6*math.Sqrt(variance) <= bitBudget {
-			return quantum
+		return expectedBits+6*math.Sqrt(variance) <= bitBudget
+	}
+	// The pairs of a quiet edge need about 50 steps, so the search first takes several at once.
+	const coarseStepCount = 8
+	for next := quantum; next < maxCount && !isSafe(next); {
+		quantum = next * growthFactor
+		for range coarseStepCount {
+			next *= growthFactor
 		}
 	}
-	return maxCount
+	for quantum < maxCount && !isSafe(quantum) {
+		quantum *= growthFactor
+	}
+	return min(quantum, maxCount)
 }
 
 // sizeProfile is a histogram of a table's entries by count, from which its size follows for any quantum.
