@@ -97,7 +97,7 @@ func (e *edge) runEpochs(ctx context.Context) {
 		}
 		// A punctual wake-up at a boundary follows the last observation too closely to add anything.
 		if monotonic.Sub(observedAt) >= controller.ObserveInterval/2 || epoch == current.epoch {
-			e.observeLoad(monotonic)
+			e.observeLoad(monotonic, observedAt)
 			observedAt = monotonic
 		}
 		if epoch == current.epoch {
@@ -164,10 +164,21 @@ func (e *edge) selectSettings(epoch traffic.Epoch, direction traffic.Direction) 
 	return settings
 }
 
-func (e *edge) observeLoad(now time.Time) {
+// observeLoad also replays the observations that a sleep has omitted since the last one, at observedAt.
+func (e *edge) observeLoad(now, observedAt time.Time) {
+	const minDistance = controller.ObserveInterval / 2
 	for _, input := range e.inputs {
+		var pastCounts []meter.PastCount
+		if elapsed := now.Sub(observedAt); e.LoadWatcher != nil && !observedAt.IsZero() && elapsed >= controller.ObserveInterval+minDistance {
+			pastCounts = e.LoadWatcher.ListPastCounts(input.direction, elapsed-minDistance)
+		}
 		packetCount := input.PacketCount()
 		e.controllerMutex.Lock()
+		for _, past := range pastCounts {
+			if past.Age >= minDistance {
+				input.controller.Replay(now.Add(-past.Age), past.PacketCount)
+			}
+		}
 		packetRate, shouldHint := input.controller.Observe(now, packetCount)
 		e.controllerMutex.Unlock()
 		if shouldHint {

@@ -59,7 +59,7 @@ type Controller struct {
 	// storedProfile follows the usual profile in steps, so that State seldom changes.
 	storedProfile bytebudget.Profile
 
-	observedAt, hintedAt time.Time
+	observedAt, replayedAt, hintedAt time.Time
 	// isSettling allows one more hint after a change, for a smaller difference, since the last one may have come from mid-ramp.
 	isSettling bool
 	// hasSlept is set if the last observation covered too long a period to show a recent change.
@@ -120,7 +120,7 @@ func (c *Controller) ApplyListUpdate(encoded []byte) error { return c.lists.Appl
 func (c *Controller) Observe(now time.Time, packetCount uint64) (packetRate float64, shouldHint bool) {
 	c.tracker.Observe(now, packetCount)
 	wasAsleep := c.hasSlept
-	c.hasSlept = !c.observedAt.IsZero() && now.Sub(c.observedAt) > 3*ObserveInterval
+	c.hasSlept = !c.observedAt.IsZero() && now.Sub(c.observedAt) > 3*ObserveInterval && !c.endsWholeInterval(now)
 	c.observedAt = now
 	estimate, isKnown := c.tracker.EstimateLoad()
 	if !isKnown {

@@ -17,22 +17,31 @@ type Wakeup struct {
 	PacketRate, BurstPackets float64
 }
 
-// ComputeWakeup lets a caller omit calls of Observe. boundary is the end of the current epoch, on
-// the clock of Observe. The result is valid until the next Observe or ApplyPlan.
+// Replay supplies the packet count of an observation that the caller has omitted. A call of Observe must follow.
+func (c *Controller) Replay(omittedAt time.Time, packetCount uint64) {
+	c.tracker.Replay(omittedAt, packetCount)
+	c.replayedAt = omittedAt
+}
+
+// endsWholeInterval reports whether an observation at now shows all that it would have shown without the sleep before it.
+func (c *Controller) endsWholeInterval(now time.Time) bool {
+	return (now.Sub(c.replayedAt) - ObserveInterval).Abs() <= ObserveInterval/10
+}
+
+// ComputeWakeup lets a caller replace calls of Observe with later calls of Replay. boundary is the end of the current
+// epoch, on the clock of Observe. The result is valid until the next Observe or ApplyPlan.
 func (c *Controller) ComputeWakeup(boundary time.Time) Wakeup {
 	maxLoad, burst := c.tracker.ComputeMaxLoad(c.plan.Load)
 	packetRate := maxLoad / traffic.EpochDuration.Seconds()
 	wakeup := Wakeup{At: c.observedAt.Add(ObserveInterval), PacketRate: packetRate, BurstPackets: packetRate * burst.Seconds()}
-	// The tracker can measure bursts only in single intervals.
-	if c.isLoadRequested || c.isSettling || !c.tracker.IsEven(c.plan.Load) {
+	estimate, _ := c.tracker.EstimateLoad()
+	// During a burst, the bucket could end every sleep after a shorter time than ObserveInterval.
+	if c.isLoadRequested || c.isSettling || !c.tracker.HasWholeEpoch() || c.hasLeftPlan(estimate) || c.tracker.ComputeMeanLoad(ObserveInterval) > maxLoad {
 		return wakeup
 	}
-	for index, lead := range fallCheckLeads {
+	for _, lead := range fallCheckLeads {
 		if checkAt := boundary.Add(-lead); checkAt.Sub(c.observedAt) > ObserveInterval/2 {
-			// If the packet limit ended the last sleep, only the next interval shows the new load.
-			if index > 0 || !c.hasSlept {
-				wakeup.At = checkAt
-			}
+			wakeup.At = checkAt
 			return wakeup
 		}
 	}

@@ -17,9 +17,18 @@ type LoadLimit struct {
 	NeedsSamples bool
 }
 
-// LoadWatcher is implemented by Inputs that notice a rise in load while the process sleeps.
+// PastCount is the result that Input.PacketCount would have had Age ago.
+type PastCount struct {
+	Age         time.Duration
+	PacketCount uint64
+}
+
+// LoadWatcher is implemented by Inputs that record the load, and notice a rise in it, while the process sleeps.
 type LoadWatcher interface {
 	// WatchLoad replaces the limit of a counted direction. It returns how long the Input needs no call of
 	// PacketCount, other than one just before the boundary. The goroutine that uses the Input calls it.
 	WatchLoad(traffic.Direction, LoadLimit) (idleTime time.Duration)
+	// ListPastCounts returns the counts of a direction up to maxAge ago, the oldest first. They are those of the
+	// times at which the epoch loop would have observed the load. The same goroutine calls it.
+	ListPastCounts(direction traffic.Direction, maxAge time.Duration) []PastCount
 }

@@ -47,6 +47,16 @@ type Tracker struct {
 // Observe records the cumulative packetCount at now. If either has run backward, it starts a new
 // interval. The packets of a time that spans several intervals are spread evenly over them.
 func (t *Tracker) Observe(now time.Time, packetCount uint64) {
+	t.addIntervals(now, packetCount)
+	t.driftFactor = 1 + driftDeviations*t.measureDrift()
+}
+
+// Replay is a cheaper Observe for a past time, whose packetCount cannot run backward. A call of Observe must follow.
+func (t *Tracker) Replay(pastTime time.Time, packetCount uint64) {
+	t.addIntervals(pastTime, max(packetCount, t.packetCount))
+}
+
+func (t *Tracker) addIntervals(now time.Time, packetCount uint64) {
 	elapsed := now.Sub(t.observedAt)
 	if !t.observedAt.IsZero() && elapsed >= 0 && packetCount >= t.packetCount {
 		if elapsed < ObserveInterval/2 {
@@ -59,7 +69,6 @@ func (t *Tracker) Observe(now time.Time, packetCount uint64) {
 			t.estimate = t.fitRecentLoads()
 			t.levels = appendRecent(t.levels, t.estimate.Level)
 		}
-		t.driftFactor = 1 + driftDeviations*t.measureDrift()
 	}
 	t.observedAt = now
 	t.packetCount = packetCount
@@ -173,12 +182,8 @@ func (t *Tracker) ComputeMaxLoad(expected float64) (load float64, burst time.Dur
 	return (expected + computeTolerance(expected)) * max(t.driftFactor, 1), time.Duration(t.burstLength * float64(ObserveInterval))
 }
 
-// IsEven reports whether every interval of the last epoch agrees with expected, with no allowance for bursts.
-func (t *Tracker) IsEven(expected float64) bool {
-	return len(t.loads) >= windowLength && !slices.ContainsFunc(t.loads[len(t.loads)-windowLength:], func(load float64) bool {
-		return HasChanged(min(max(expected, load/t.driftFactor), load*t.driftFactor), expected)
-	})
-}
+// HasWholeEpoch reports whether the intervals span an epoch, and so show the load's bursts.
+func (t *Tracker) HasWholeEpoch() bool { return len(t.loads) >= windowLength }
 
 // ComputeMeanLoad returns the mean load of about the last period. It requires a whole interval.
 func (t *Tracker) ComputeMeanLoad(period time.Duration) float64 {

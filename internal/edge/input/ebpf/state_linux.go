@@ -13,6 +13,7 @@ import (
 // The constants of bpf/state.h.
 const (
 	statesMapName   = ".data.states"
+	markCount       = 32
 	stateBytes      = 4096
 	stateMaskMarker = 0x5a5a5000
 )
@@ -20,10 +21,11 @@ const (
 // cpuState is struct cpu_state of bpf/state.h, which documents the fields. The program writes it concurrently.
 type cpuState struct {
 	kernelBatch
+	Marks    [markCount]atomic.Uint64
 	Sequence atomic.Uint64
 	Totals   cpuTotals
 	Random   uint64
-	_        [stateBytes - unsafe.Sizeof(kernelBatch{}) - unsafe.Sizeof(cpuTotals{}) - 16]byte
+	_        [stateBytes - unsafe.Sizeof(kernelBatch{}) - unsafe.Sizeof(cpuTotals{}) - 8*(markCount+2)]byte
 }
 
 // cpuTotals is the part of a cpuState that has its cumulative counts.

@@ -7,6 +7,9 @@
 #define EPOCH_NS 10000000000ULL
 // Within this time before a boundary, every packet reads the clock. It spans 10 ticks at HZ=100.
 #define BOUNDARY_GUARD_NS 100000000ULL
+// The process observes the load in intervals of INTERVAL_NS, one of which ends INTERVAL_LEAD_NS before a boundary.
+#define INTERVAL_NS 500000000ULL
+#define INTERVAL_LEAD_NS 100000000ULL
 
 static __always_inline struct counters *find_saved_counters(struct cpu_state *state)
 {
@@ -21,9 +24,11 @@ static __noinline void select_counters(struct cpu_state *state, __u64 index)
 		return;
 	__sync_lock_test_and_set(&state->sequence, state->sequence + 1);
 	*find_saved_counters(state) = state->counters;
+	state->other_packets += state->counters.packets;
 	state->index = index;
 	barrier();
 	state->counters = *find_saved_counters(state);
+	state->other_packets -= state->counters.packets;
 	__sync_lock_test_and_set(&state->sequence, state->sequence + 1);
 }
 
@@ -51,6 +56,16 @@ static __noinline void start_epoch(struct cpu_state *state, __u64 epoch)
 	draw_gap(state);
 }
 
+// mark_interval lets a process that has slept learn how many packets each interval had.
+static __noinline void mark_interval(struct cpu_state *state, __u32 interval)
+{
+	__u32 packet_count = state->counters.packets + state->other_packets;
+	__u64 *mark = add_offset(state->marks, interval % MARK_COUNT * sizeof(*mark));
+
+	*mark = (__u64)interval << 32 | packet_count;
+	state->interval = interval;
+}
+
 static __always_inline void read_clock(struct cpu_state *state, __u64 jiffies)
 {
 	__u64 now = bpf_ktime_get_tai_ns() - settings.tai_offset_ns, epoch = now / EPOCH_NS;
@@ -64,6 +79,10 @@ static __always_inline void read_clock(struct cpu_state *state, __u64 jiffies)
 	// After a clock step, an epoch can be scheduled a second time.
 	if (epoch != state->epoch || settings.schedules[epoch % OPEN_EPOCH_COUNT].version != state->version)
 		start_epoch(state, epoch);
+	__u32 interval = (RELOAD(state->now_ns) + INTERVAL_LEAD_NS) / INTERVAL_NS;
+
+	if (interval != state->interval)
+		mark_interval(state, interval);
 }
 
 // update_epoch reads the clock at most once a tick, except just before a boundary.

@@ -14,6 +14,7 @@
 // A batch is full from BATCH_BYTES, which is a power of two. MAX_SAMPLE_BYTES is a multiple of a cache line.
 #define BATCH_BYTES 2048
 #define MAX_SAMPLE_BYTES 320
+#define MARK_COUNT 32
 #define STATE_BYTES 4096
 #define STATE_MASK_MARKER 0x5a5a5000
 
@@ -91,6 +92,10 @@ struct cpu_state {
 	__u64 cpu_index, position;
 	__u8 batch[BATCH_BYTES + MAX_SAMPLE_BYTES];
 
+	// The element at an interval's number modulo MARK_COUNT has, in its high half, the low bits of that number.
+	// Its low half has those of this CPU's packets before the interval. An interval without a packet has no mark.
+	__u64 marks[MARK_COUNT];
+
 	// sequence is odd while select_counters changes index, counters and saved_counters.
 	__u64 sequence, index;
 	// The element at index is out of date. Element OPEN_EPOCH_COUNT counts the packets of epochs without a
@@ -120,6 +125,8 @@ struct cpu_state {
 	// charged_packets is the value of counters.packets up to which load_limit has been charged.
 	__u64 charged_packets, charge_packets;
 	__u64 now_ns, offset_ms;
+	// interval is that of the last mark. other_packets is the sum over saved_counters, except the element at index.
+	__u32 interval, other_packets;
 	// The thresholds are from the gap_table of the schedule with this epoch and version. Those of the digits
 	// are probabilities times 2^32.
 	__u64 epoch, version;
