@@ -127,3 +127,7 @@ A dry run assumed that summaries grow with the 3/4 power of their resolution. It
 | `steady` | 10.26 | 10.23 | 8.58 | 10.11 |
 
 The first criterion missed the promoted entries near half a quantum.
+
+## A last check
+
+At 4,000 edges with the new seed 770042, epochs 2 to 4 took 1.98 times the samples and 1.55 times the bytes on `steady`, and 1.83 and 1.77 on `no-hot-edges`. Every key met both targets. The lowest groups of intervals held 95.1% of 143 and 96.3% of 160.

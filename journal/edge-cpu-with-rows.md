@@ -2,7 +2,7 @@
 
 ## Problem
 
-The goal was 0.7 of 94e35a2e's `fleet_real_edge_cores`, on `steady` and on `clients`. **It is missed.** The first attempt, which the next sections describe, gave 1.09 and 1.14: sample rows cost more than its changes saved. [The second](#the-second-attempt) has the present ratios. The published figure had also omitted cold caches.
+The goal was 0.7 of 94e35a2e's `fleet_real_edge_cores`, on `steady` and on `clients`. **It is missed.** The first attempt, which the next sections describe, gave 1.09 and 1.14: sample rows cost more than its changes saved. [The second](#the-second-attempt) gave 0.86 and 0.88 in one run. [The third](#the-third-attempt) has the present ratios. The published figure had also omitted cold caches.
 
 ## Method
 
@@ -97,7 +97,7 @@ Each is a ratio to 94e35a2e in the same run. Overwriting the stored plans in pla
 
 ### Result
 
-At 4,000 edges on an otherwise idle machine, with seed 9551, the sum was **0.855 of 94e35a2e on `steady`, and 0.879 on `clients`, so the goal of 0.7 is missed.** That is one run of each, in which every edge counted its packets; [the parts](../docs/internals/edge-performance.md#a-whole-fleet) are in the manual. An attempt beside a fleet of 12,000 edges, on a contended host, timed out without a figure.
+At 4,000 edges on an otherwise idle machine, with seed 9551, the sum was **0.855 of 94e35a2e on `steady`, and 0.879 on `clients`, so the goal of 0.7 is missed.** That is one run of each, in which every edge counted its packets. The quiet processes, busy processes and kernel programs of `steady` took 1.90, 0.52 and 1.15 cores against 1.98, 0.50 and 1.69, and those of `clients` 2.15, 0.79 and 1.22 against 2.43, 0.70 and 1.60. An attempt beside a fleet of 12,000 edges, on a contended host, timed out without a figure.
 
 These are the ratios of the sums in every run of the last two builds at 400 edges, at a load average of 40 to 1,300.
 
@@ -184,3 +184,82 @@ At the kernel's present cost, 0.7 needs a quiet process at about 0.6 of 94e35a2e
 | Draw rows once a minute | About 4% | A crash would lose 70 s of rows. |
 | Sync a preallocated spool | At most 3% | Not tried |
 | A plain TLS stream in place of gRPC | Perhaps 8% | A second protocol at every coordinator and relay |
+
+## The third attempt
+
+### Result
+
+The versions alternated on an idle machine, at 4,000 edges with the seeds 77100 to 77102. **`steady` takes 0.95 of 94e35a2e and `clients` 0.93, so the goal of 0.7 is missed.** With cold caches, `steady` takes an estimated 0.83. [The manual](../docs/internals/edge-performance.md#a-whole-fleet) has the parts.
+
+| Cores: 94e35a2e, this build | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| `steady` | 3.26, 2.96 | 3.37, 3.19 | 3.24, 3.09 |
+| `clients` | 4.09, 3.26 | 3.73, 3.57 | 3.76, 3.52 |
+| A sparse packet at 1 in 9, ns | 115, 98 | 166, 92 | 185, 106 |
+
+Each run has a cluster of its own, whose plans differ. In run 2, this build's fleets took 9% and 22% more samples than the other's in the epoch that the real edges copy.
+
+These ratios are worse than the second attempt's, which came from one run. To tell a regression from noise, three builds ran side by side in one cluster of `steady` at 4,000 edges, on a busy machine. The build before this attempt took 0.87, 0.94 and 0.94 of 94e35a2e, and this one 0.88, 0.96 and 0.90. So 0.86 was a favorable run, and **this attempt gains nothing measurable on `steady`.**
+
+The estimate for cold caches fell from 5.3 cores to 3.7 mostly with the machine: that of 94e35a2e fell from 6.5 to 4.5. It takes the quiet edges' programs as 44% of the kernel's part, as they were for both versions in the runs side by side.
+
+### The parts and their floors
+
+| `steady` | Cores | Unit cost | Floor |
+| --- | --- | --- | --- |
+| Hot edges' programs | 0.60 | 5 ns a packet | The skipped path alone took 3.1 ns, and a sample adds 2 to each packet. |
+| Quiet edges' programs | 0.47 | 400 ns a sample, from cold caches | A third of that, if no sample were written |
+| Busy processes | 0.50 | 275 ns a sample | Not known. Tables take 24%, rows 14%, the sample memory 16% and customer lookups 7%. |
+| Quiet processes | 1.52 | 3.8 ms an epoch | 0.62 ms, and the work on samples |
+
+The last floor is a Go program with only an edge's wake-ups: three timers, and a boundary with a write, a sync, 3 kB over TLS and a reply. Eight copies took 0.58 to 0.68 ms an epoch on the busy machine, and 0.45 to 0.56 without the timers. The earlier guess was 1.6 ms.
+
+| A quiet process before this attempt | Share |
+| --- | --- |
+| The runtime: scheduler 12, monitor thread 6, collector 3, stacks 2 | 24% |
+| Counting samples | 18% |
+| Sample rows | 12% |
+| gRPC, TLS and the uplink | 12% |
+| The seal | 8% |
+| Observing the load, and scheduling | 7% |
+| The spool | 7% |
+| The audit and health checks | 5% |
+
+In a cluster that had run for 15 minutes, rows took 29% and the collector 13%.
+
+0.7 is 2.28 cores, which leaves 1.8 ms an epoch for a quiet process. Samples, rows and the seal take 1.45 ms, and the floor 0.62. So it would miss even if gRPC, the audit and the controller cost nothing. Holding flows changes nothing in `steady`, and length classes nothing without a byte target, so neither was built.
+
+### Sleeping through bursts
+
+An edge slept only while every interval agreed with its plan, because it could not measure bursts during a sleep. On `clients`, a buffer of 32 segments made the quietest edges poll, and they cost more than edges with a hundred times their packets. Real traffic is burstier than that.
+
+The program now stores each CPU's packet count at its first packet of each half second, on the path that reads the clock anyway. The edge replays those counts when it wakes, so its tracker has the same data as one that polls. Estimating the counts from the samples' times was rejected on paper: the sampling noise would pass for bursts.
+
+| Poisson bursts, at 3,000 packets/s | Observations an epoch: sleeping, polling | Seconds to hint a fourfold rise | To hint a fall to a quarter |
+| --- | --- | --- | --- |
+| Of 32 packets | 3.1, 20 | 0.62, 0.62 | 4.2, 1.0 |
+| Of 100 | 3.2, 20 | 1.28, 1.26 | 4.6, 2.3 |
+| Of 1,000 | 3.5, 20 | 3.5, 3.5 | 5.4, 4.4 |
+
+A fall is thus hinted later, as an even load's already was. It is hinted before the same boundary: in 15 kinds of step, the last hint in time for it was at most 0.5% less accurate on average. The verifiers of Linux 6.1, 6.12 and 7.3 accept the program with the documented capabilities.
+
+### Each change by itself
+
+Ratios are of 8 to 12 quiet processes side by side, at 400 edges on a busy machine. Copies of one build differ by up to 5%, so most gains show only in a trace or a profile. The many interfaces of these runs also lengthen `/proc/net/dev`, which dilutes each ratio.
+
+| Change | Gain | Decision |
+| --- | --- | --- |
+| Sleeping through bursts | `clients` 0.91 and 0.92 of two copies of the earlier build, and 0.50 and 0.52 for its two quietest edges; `steady` 0.97 | Kept |
+| A new watchdog timer for each reply that is awaited | A wake-up of 150 µs in every second epoch is gone from the trace. | Kept |
+| Raw system calls on the uplink's sockets | The wake-up for a key list fell from about 400 µs to 200. | Kept |
+| The pairs' quantum in steps of eight | From 1.8% of the profile to 0.9% | Kept |
+| Clear the tables just before their use | From 0.4% to less than the profile shows | Kept |
+| Merge a minute's rows into one allocation | From 820 bytes of garbage a row to 470; no measurable time | Kept |
+| Huge pages for the program's text | 0.95. With the heap too: 0.95, 0.94, 0.93 and 0.81. | Not kept: the whole text and heap become resident, 28 MiB more. |
+| Huge pages for the heap alone | 1.09 | |
+| Pin the process to one CPU | 1.11 on `steady`, 0.91 on `clients` | Not kept |
+| Load the batch's cache line before the gap is drawn | Kernel: 1.00 and 1.01 | |
+| DEFLATE at level 1 for a minute's rows | 4% to 23% of the merge, for 8% more bytes | Not kept |
+| Store a receipt with the next summary | About 2%, by the profile | Withdrawn: a killed edge would always have a pending summary, and so refuse a credential of another cluster. |
+
+The first fix of the watchdog was a wrong guess. It gave the timer an earlier deadline, so that the runtime would find it at the head of the heap, and the stale wake-up then came in every epoch. The cause is `Reset` on a timer that is in the heap: the runtime keeps the earliest such deadline apart, and stopping the timer does not clear it.
