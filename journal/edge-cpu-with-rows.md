@@ -241,7 +241,7 @@ The program now stores each CPU's packet count at its first packet of each half 
 | Of 100 | 3.2, 20 | 1.28, 1.26 | 4.6, 2.3 |
 | Of 1,000 | 3.5, 20 | 3.5, 3.5 | 5.4, 4.4 |
 
-A fall is thus hinted later, as an even load's already was. It is hinted before the same boundary: in 15 kinds of step, the last hint in time for it was at most 0.5% less accurate on average. The verifiers of Linux 6.1, 6.12 and 7.3 accept the program with the documented capabilities.
+A fall is thus hinted later, as an even load's already was. It is hinted before the same boundary: in 15 kinds of step, the last hint in time for it was at most 0.6% less accurate on average. The verifiers of Linux 6.1, 6.12 and 7.3 accept the program with the documented capabilities.
 
 ### Each change by itself
 
@@ -253,9 +253,9 @@ Ratios are of 8 to 12 quiet processes side by side, at 400 edges on a busy machi
 | A new watchdog timer for each reply that is awaited | A wake-up of 150 µs in every second epoch is gone from the trace. | Kept |
 | Raw system calls on the uplink's sockets | The wake-up for a key list fell from about 400 µs to 200. | Kept |
 | The pairs' quantum in steps of eight | From 1.8% of the profile to 0.9% | Kept |
-| Clear the tables just before their use | From 0.4% to less than the profile shows | Kept |
+| Clear the tables just before their use | The earlier pass was 0.4% of the profile; not measured after. | Kept |
 | Merge a minute's rows into one allocation | From 820 bytes of garbage a row to 470; no measurable time | Kept |
-| Huge pages for the program's text | 0.95. With the heap too: 0.95, 0.94, 0.93 and 0.81. | Not kept: the whole text and heap become resident, 28 MiB more. |
+| Huge pages for the program's text | 0.95. With the heap too: 0.95, 0.94, 0.93 and 0.81. | Not kept: the whole text and heap become resident, by calculation about 26 MiB more. |
 | Huge pages for the heap alone | 1.09 | |
 | Pin the process to one CPU | 1.11 on `steady`, 0.91 on `clients` | Not kept |
 | Load the batch's cache line before the gap is drawn | Kernel: 1.00 and 1.01 | |
