@@ -27,6 +27,8 @@ type targetChecker struct {
 	dimensions []traffic.Dimension
 	// fleetPackets gives the mean length at which a watch has its floor.
 	fleetPackets float64
+	// fleetFloor is that of the fleet's target, in the measure of base.
+	fleetFloor float64
 	// regions is a result of rankRegions.
 	regions []string
 	// smallKeyFactor is how many times the floor's absolute error the contract allows a key below the floor.
@@ -39,6 +41,8 @@ type targetChecker struct {
 }
 
 func (t targetChecker) checkFleet(ctx context.Context, check *Check) error {
+	// The keys below the floor are only a sample. Their exact ranking takes most of a second in a large fleet.
+	t.base.MinRankedValue = t.fleetFloor
 	return t.checkScopes(ctx, check, []aggregate.Scope{{}}, fleetCheckedCount)
 }
 

@@ -131,6 +131,8 @@ func CheckEpoch(ctx context.Context, backend api.Backend, fleet api.FleetView, o
 		return []Check{checkBudget(fleet, both, options.IsNewest && status.Allocation != nil)}, err
 	}}
 	for _, checker.base.Measure = range []traffic.Measure{traffic.Packets, traffic.Bytes} {
+		measured := map[traffic.Measure]uint64{traffic.Packets: total.Packets, traffic.Bytes: total.Bytes}[checker.base.Measure]
+		checker.fleetFloor = agreed.Fleet.ComputeFloor(checker.base.Measure, float64(measured), checker.fleetPackets)
 		steps = append(steps, checker.listSteps(agreed)...)
 	}
 	checks := make([][]Check, len(steps))

@@ -51,9 +51,9 @@ type Table struct {
 	edgeTable *summary.Table
 	// cut replaces edgeTable if a bundle has delivered that edge.
 	cut *cutSource
-	// These caches are indexed by getMeasureIndex.
-	rankings, shortRankings [2]lazy[Ranking]
-	collisions              [2]lazy[float64]
+	// These caches are indexed by getMeasureIndex, and rankings first as cachedRowCounts is.
+	rankings   [len(cachedRowCounts)][2]lazy[Ranking]
+	collisions [2]lazy[float64]
 
 	regrouped regroupCache
 }

@@ -52,28 +52,33 @@ type Ranking struct {
 // CompareRows orders rows by descending estimate, then by key. It rounds estimates,
 // so that the order in which summaries were added does not break a tie.
 func CompareRows(a, b Row) int {
-	return compareCandidates(candidate{a.Keys, a.Estimate}, candidate{b.Keys, b.Estimate})
+	return compareCandidates(newCandidate(a.Keys, a.Estimate), newCandidate(b.Keys, b.Estimate))
 }
 
 // candidate is the part of a Row that determines its rank. It is a third as large, and so faster to sort.
 type candidate struct {
 	keys     traffic.KeyRange
 	estimate interval.Estimate
+	// roundedValue is computed once, since math.Round takes longer than the rest of a comparison.
+	roundedValue float64
+}
+
+func newCandidate(keys traffic.KeyRange, estimate interval.Estimate) candidate {
+	return candidate{keys, estimate, math.Round(estimate.Value)}
 }
 
 func compareCandidates(a, b candidate) int {
-	if order := cmp.Compare(math.Round(b.estimate.Value), math.Round(a.estimate.Value)); order != 0 {
+	if order := cmp.Compare(b.roundedValue, a.roundedValue); order != 0 {
 		return order
 	}
 	return a.keys.First.Compare(b.keys.First)
 }
 
-// The lengths of the two rankings that a table retains for the zero Selection. The short
-// one serves the usual request, and takes a fraction of the time to build.
-const (
-	shortCachedRowCount = 128
-	cachedRowCount      = 2048
-)
+const shortCachedRowCount, cachedRowCount = 128, 2048
+
+// cachedRowCounts are the lengths of the rankings that a table retains for the zero Selection.
+// The time to build one grows with its length.
+var cachedRowCounts = [...]int{shortCachedRowCount, 512, cachedRowCount}
 
 // Rank returns the limit largest rows of selection whose estimates are positive and at least minValue.
 func (t *Table) Rank(selection Selection, measure traffic.Measure, limit int, minValue float64) Ranking {
@@ -81,13 +86,8 @@ func (t *Table) Rank(selection Selection, measure traffic.Measure, limit int, mi
 	if selection != (Selection{}) || t.edgeTable != nil {
 		return t.scanRanking(selection, measure, limit, minValue)
 	}
-	cache := &t.rankings[getMeasureIndex(measure)]
-	rowCount := cachedRowCount
-	if limit <= shortCachedRowCount {
-		cache = &t.shortRankings[getMeasureIndex(measure)]
-		rowCount = shortCachedRowCount
-	}
-	ranking := cache.get(func() Ranking { return t.scanRanking(selection, measure, rowCount, 0) })
+	index, _ := slices.BinarySearch(cachedRowCounts[:], min(limit, cachedRowCount))
+	ranking := t.rankings[index][getMeasureIndex(measure)].get(func() Ranking { return t.scanRanking(selection, measure, cachedRowCounts[index], 0) })
 	rows := ranking.Rows
 	if len(rows) == cachedRowCount && limit > cachedRowCount && rows[len(rows)-1].Estimate.Value+1 >= minValue {
 		return t.scanRanking(selection, measure, limit, minValue)
@@ -111,12 +111,12 @@ func (t *Table) scanRanking(selection Selection, measure traffic.Measure, limit 
 		slices.SortFunc(candidates, compareCandidates)
 		if len(candidates) >= limit {
 			// Rows arrive in key order, so a later row needs a larger rounded estimate.
-			candidates, minValue = candidates[:limit], max(minValue, math.Round(candidates[limit-1].estimate.Value)+0.5)
+			candidates, minValue = candidates[:limit], max(minValue, candidates[limit-1].roundedValue+0.5)
 		}
 	}
 	addRow := func(keys traffic.KeyRange, estimate interval.Estimate) {
 		if total = total.Add(estimate); estimate.Value >= minValue && estimate.Value > 0 {
-			if candidates = append(candidates, candidate{keys, estimate}); len(candidates)/2 >= limit {
+			if candidates = append(candidates, newCandidate(keys, estimate)); len(candidates)/2 >= limit {
 				trimCandidates()
 			}
 		}

@@ -107,6 +107,8 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	switch {
 	case p.groupLimit > 0, len(p.Keys) == 0 && p.Subset != nil:
 		ranking, err = e.rankGroups(ctx, parts, p)
+	case len(p.Keys) == 0 && request.MinRankedValue > 0 && len(parts) > 1 && e.EpochCount == 0 && p.Pull == nil && p.Rows == nil && !p.Derivation.isSet():
+		ranking, err = e.rankLargeKeys(ctx, parts, p.ShardRequest, request.MinRankedValue)
 	case len(p.Keys) == 0:
 		ranking, err = e.rankParts(ctx, parts, p.ShardRequest)
 	default:

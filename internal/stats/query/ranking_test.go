@@ -50,6 +50,28 @@ func TestTopOfEqualKeysShipsFewRowsAndStatesWhatItOmits(t *testing.T) {
 	}
 }
 
+func TestTopWithMinRankedValueHasTheLargerKeysInTwoShortRounds(t *testing.T) {
+	fleet := newFloodFleet(10_000, 0)
+	// Only the second region lists this key, after twenty that are smaller in sum.
+	fleet.edges[1].flows = append(fleet.edges[1].flows, newPrefixFlow(1<<22, 4, 64))
+	fleet.edges[3].flows = append(fleet.edges[3].flows, newPrefixFlow(1<<22, 97, 64))
+	for index := range 20 {
+		fleet.edges[3].flows = append(fleet.edges[3].flows, newPrefixFlow(1<<21+index, 98, 64))
+	}
+	// A key that no shard lists can have 10 packets, so the lower value needs the exact ranking.
+	for minValue, isApproximate := range map[float64]bool{100: true, 10: false} {
+		engine := fleet.buildEngine(t, 1, 2)
+		answer := mustQuery(t, engine, Request{Dimension: traffic.SrcPrefix, Limit: 10, MinRankedValue: minValue})
+		if results := answer.Results; len(results) != 10 || results[0].Estimate != 600 || results[1].Estimate != 101 || results[9].Estimate != 98 ||
+			answer.MayOmitKeys != isApproximate || answer.MaxOmittedEstimate >= minValue {
+			t.Errorf("from %g, the answer is %+v, expected 600, 101 and then 98 packets", minValue, answer)
+		}
+		if rowCount := engine.Shards[1].(*remoteShard).rowCount; (rowCount <= minFirstRoundLimit+22) != isApproximate {
+			t.Errorf("from %g, a shard sent %d rows, expected only two short rounds: %t", minValue, rowCount, isApproximate)
+		}
+	}
+}
+
 func TestShardCanFailInEachOfThreeRounds(t *testing.T) {
 	engine := newFloodFleet(10_000, 0).buildEngine(t, 1, 2)
 	for failingRound := 1; failingRound <= 3; failingRound++ {

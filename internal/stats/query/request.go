@@ -98,6 +98,8 @@ type Request struct {
 	// that derive other intervals from the answer. With it, a Limit states that Keys are from
 	// rankings of that length, and lets history read the tables of those.
 	IncludesRows bool
+	// MinRankedValue, unless 0, lets a ranking of one epoch's summaries list any smaller key in place of another such key.
+	MinRankedValue float64
 	// DenseKeys, unless nil, replaces the sole key of such a count of a pushed field. Its row then has aggregate.Row.Dense.
 	DenseKeys *traffic.KeyRange
 
