@@ -122,12 +122,11 @@ func (a *Aggregate) ScanInterfaceNames(visit func(edge traffic.EdgeID, name stri
 	}
 }
 
-// ListTotalKeys returns ranges of the totals table that hold all the keys of edges, which ascend by ID.
+// ListTotalKeys returns ranges of the totals table that hold only the keys of edges, and all of those. edges ascend by ID.
 func ListTotalKeys(edges []traffic.Edge) (ranges []traffic.KeyRange) {
-	const maxSkippedCount = 16
 	for _, edge := range edges {
 		lastKey := traffic.Key{Group: uint32(edge.ID), Value: math.MaxUint64}
-		if last := len(ranges) - 1; last >= 0 && lastKey.Group-ranges[last].Last.Group <= maxSkippedCount {
+		if last := len(ranges) - 1; last >= 0 && lastKey.Group <= ranges[last].Last.Group+1 {
 			ranges[last].Last = lastKey
 		} else {
 			ranges = append(ranges, traffic.KeyRange{First: traffic.Key{Group: lastKey.Group}, Last: lastKey})
