@@ -24,7 +24,7 @@ const (
 	maxRankingCount = 2
 	// maxAttemptCount limits the reads that start again because expiry or a Raft snapshot has deleted their rows.
 	maxAttemptCount = 3
-	// maxSummedSectionCount limits the edge-epochs of a shard whose sections a query by labels decodes, at 0.3 µs each.
+	// maxSummedSectionCount limits the edge-epochs of a shard whose sections a query by labels decodes.
 	maxSummedSectionCount = 8 << 20
 )
 

@@ -68,7 +68,7 @@ func varySources(segment *rowpb.Segment, frames []samplerow.Frame, prefixes []ui
 				rows[portColumn][row] = firstEphemeralPort + random.Uint64N(ephemeralPortCount)
 			}
 		}
-		varied.Chunks[index] = encodeChunk(rows)
+		varied.Chunks[index] = chunkFormat.encodeFrame(rows)
 	}
 	return varied
 }

@@ -19,7 +19,7 @@ const (
 // minMeanRunLength is the mean number of equal neighbors from which a column is stored as runs.
 const minMeanRunLength = 3
 
-var errMalformedChunk = errors.New("the chunk is malformed")
+var errMalformedBlock = errors.New("a block is malformed")
 
 // appendColumn appends the encoding of values, which has from 1 to maxBlockRowCount elements.
 func appendColumn(data []byte, values []uint64) []byte {
@@ -153,7 +153,7 @@ func (d *columnDecoder) decodeColumn(values []uint64, data []byte) error {
 		d.readSequence(values, form)
 	}
 	if d.isMalformed || len(d.data) > 0 {
-		return errMalformedChunk
+		return errMalformedBlock
 	}
 	return nil
 }

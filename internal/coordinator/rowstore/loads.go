@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -16,7 +17,7 @@ import (
 const (
 	// loadLookback is how far before a gap's minute its load is searched for. It exceeds the 80 s of rows that a stopped edge lacks.
 	loadLookback = 2 * samplerow.MinuteEpochCount
-	// maxLoadSectionCount limits the sections that a search decodes, at 0.3 µs each. A minute of 100,000 edges has 600,000.
+	// maxLoadSectionCount limits the sections that a search reads. A minute of 100,000 edges has 600,000.
 	// minLoadSectionCount is the limit for the smallest share of a query, and minuteCost what the markers of a minute count as.
 	maxLoadSectionCount, minLoadSectionCount, minuteCost = 2 << 20, 4 * maxPageSectionCount, 256
 )
@@ -83,6 +84,7 @@ func (s *Selection) readMinuteLoads(ctx context.Context, minute traffic.Epoch, g
 	for _, gap := range gaps {
 		missing.Add(uint32(gap.Edge))
 	}
+	pages := partReader{db: s.db}
 	loads, cost := map[traffic.EdgeID]*minuteLoads{}, minuteCost
 	err = scanMarkers(s.db, s.scope.Direction, minute, minute+samplerow.MinuteEpochCount, func(id segmentID, marker *rowpb.Marker) error {
 		var edges epochEdges
@@ -93,8 +95,7 @@ func (s *Selection) readMinuteLoads(ctx context.Context, minute traffic.Epoch, g
 			}
 			edges[group.GetEpochOffset()] = unite(edges[group.GetEpochOffset()], roaring.And(stored, missing))
 		}
-		var buffer []samplerow.Section
-		decodedCount, err := s.visitSections(storedSegment{id, marker}, &edges, &buffer, func(section *samplerow.Section) {
+		decodedCount, err := visitSections(&pages, storedSegment{id, marker}, &edges, func(section *samplerow.Section) {
 			if loads[section.Edge] == nil {
 				loads[section.Edge] = new(minuteLoads)
 			}
@@ -105,5 +106,5 @@ func (s *Selection) readMinuteLoads(ctx context.Context, minute traffic.Epoch, g
 		}
 		return ctx.Err()
 	})
-	return loads, cost, err
+	return loads, cost, cmp.Or(err, pages.close())
 }

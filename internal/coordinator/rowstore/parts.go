@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// partReader reads chunks, fastest in ascending order. Unlike visitValue, it copies no value, and
+// partReader reads chunks and pages, fastest in ascending order. Unlike visitValue, it copies no value, and
 // searches the levels of the database once. It is not safe for concurrent use.
 type partReader struct {
 	db pebble.Reader

@@ -3,6 +3,7 @@ package rowstore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -90,7 +91,8 @@ func (s *Selection) Scan(ctx context.Context, filter traffic.Filter, tier int, c
 		return ctx.Err()
 	}
 	parallel.Run(len(errs), func(worker int) {
-		scanner := chunkScanner{parts: partReader{db: s.db}, blocks: newBlockReader(), filter: filter, tier: tier, columns: columns, visit: newVisitor(worker)}
+		scanner := chunkScanner{parts: partReader{db: s.db}, blocks: chunkFormat.acquireReader(), filter: filter, tier: tier, columns: columns, visit: newVisitor(worker)}
+		defer scanner.blocks.release()
 		for errs[worker] == nil {
 			first := int(nextIndex.Add(int64(taskLength))) - taskLength
 			if first >= len(chunks) {
@@ -119,11 +121,16 @@ type chunkScanner struct {
 
 func (s *chunkScanner) readChunks(chunks []chunkReference) error {
 	customers := encloseCustomers(s.filter)
+	hasCustomer := func(first, last uint64) bool { return first <= customers.Last.Low && customers.First.Low <= last }
 	for _, chunk := range chunks {
 		segment := chunk.segment
 		s.batch.Minute, s.batch.Rows, s.batch.Tier = segment.id.minute, s.blocks.rows, max(s.tier, segment.minTier)
 		err := s.parts.visitPart(segment.id, selectChunkKind(chunk.getTier()), chunk.index, func(value []byte) error {
-			return s.blocks.visitBlocks(value, chunk.getRowCount(), customers, func() error { return s.readBlock(segment) })
+			rowCount, err := s.blocks.visitBlocks(value, hasCustomer, func() error { return s.readBlock(segment) })
+			if err == nil && rowCount != chunk.getRowCount() {
+				return fmt.Errorf("the chunk has %d rows, expected %d", rowCount, chunk.getRowCount())
+			}
+			return err
 		})
 		if err != nil {
 			return err

@@ -17,7 +17,7 @@ import (
 const (
 	// maxChunkRowCount trades the size of a marker against the bytes that a query of one customer reads.
 	maxChunkRowCount = 1 << 13
-	// maxPageSectionCount holds 256 edges, which a query of one edge decodes.
+	// maxPageSectionCount holds 256 edges, which a query of one edge reads.
 	maxPageSectionCount = 256 * samplerow.MinuteEpochCount
 	// keyBytes is about what the store adds to each value.
 	keyBytes = 32
@@ -99,7 +99,7 @@ func (b *Builder) Build(random *rand.Rand) (_ *rowpb.Segment, cost samplerow.Cos
 			chunks, customers := b.marker.Chunks, rows[samplerow.RowCustomer]
 			chunks.Tiers, chunks.RowCounts = append(chunks.Tiers, uint32(tier)), append(chunks.RowCounts, uint32(len(customers)))
 			chunks.FirstCustomers, chunks.LastCustomers = append(chunks.FirstCustomers, uint32(customers[0])), append(chunks.LastCustomers, uint32(customers[len(customers)-1]))
-			encoded := encodeChunk(rows)
+			encoded := chunkFormat.encodeFrame(rows)
 			segment.Chunks = append(segment.Chunks, encoded)
 			if tier == 0 {
 				cost.FineBytes += float64(len(encoded) + keyBytes)
@@ -114,7 +114,7 @@ func (b *Builder) Build(random *rand.Rand) (_ *rowpb.Segment, cost samplerow.Cos
 	for sections := range slices.Chunk(b.sections, maxPageSectionCount) {
 		pages := b.marker.Pages
 		pages.FirstEdges, pages.LastEdges = append(pages.FirstEdges, uint32(sections[0].Edge)), append(pages.LastEdges, uint32(sections[len(sections)-1].Edge))
-		page := samplerow.EncodeSections(sections)
+		page := pageFormat.encodeFrame(samplerow.BuildSectionFrame(sections))
 		segment.Pages = append(segment.Pages, page)
 		cost.CoarseBytes += float64(len(page) + keyBytes)
 	}

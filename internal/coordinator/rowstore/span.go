@@ -24,9 +24,8 @@ type spanReader struct {
 	changes          []memberChange
 	enrolled, exempt *roaring.Bitmap
 	gaps             [len(gapReasons)]gapTracker
-	// sections is the memory of a decoded page.
-	sections []samplerow.Section
-	sets     edgeSets
+	pages            partReader
+	sets             edgeSets
 	// selectedEdges is the last selectedSegment.edges that is not nil.
 	selectedEdges *epochEdges
 }
@@ -38,8 +37,9 @@ type memberChange struct {
 }
 
 func newSpanReader(selection *Selection, horizons *rowpb.Horizons) *spanReader {
-	r := &spanReader{Selection: selection, horizons: horizons, enrolled: roaring.New(), exempt: roaring.New()}
-	for _, member := range r.scope.Members {
+	r := &spanReader{Selection: selection, horizons: horizons, pages: partReader{db: selection.db}, enrolled: roaring.New(), exempt: roaring.New()}
+	// Members mostly ascend by ID. A bitmap takes them fastest in that order, and changes is read from its end.
+	for _, member := range slices.Backward(r.scope.Members) {
 		if first := max(member.First, r.scope.First); first < member.End && first <= r.scope.Last {
 			isExempt := !member.HasTraffic(r.scope.Direction)
 			r.changes = append(r.changes, memberChange{first, uint32(member.ID), true, isExempt})
@@ -55,7 +55,7 @@ func newSpanReader(selection *Selection, horizons *rowpb.Horizons) *spanReader {
 		}
 		return 2 * change.epoch
 	}
-	slices.SortFunc(r.changes, func(a, b memberChange) int { return cmp.Compare(rank(b), rank(a)) })
+	slices.SortStableFunc(r.changes, func(a, b memberChange) int { return cmp.Compare(rank(b), rank(a)) })
 	return r
 }
 
@@ -97,6 +97,7 @@ func (r *spanReader) newLimits(segment storedSegment, totals *samplerow.Totals, 
 }
 
 func (r *spanReader) readMinutes(ctx context.Context) (err error) {
+	defer func() { err = cmp.Or(err, r.pages.close()) }()
 	if r.conflicts, err = readConflicts(r.db, r.scope.First, r.scope.Last); err != nil {
 		return err
 	}
@@ -254,7 +255,7 @@ func (r *spanReader) sumPages(segment storedSegment, edges *epochEdges, minTier 
 		riseID  uint32
 	}
 	sums := map[planKey]*samplerow.Totals{}
-	_, err := r.visitSections(segment, edges, &r.sections, func(section *samplerow.Section) {
+	_, err := visitSections(&r.pages, segment, edges, func(section *samplerow.Section) {
 		key := planKey{section.TableID, section.RiseID}
 		if sums[key] == nil {
 			sums[key] = new(samplerow.Totals)
@@ -275,37 +276,6 @@ func (r *spanReader) sumPages(segment storedSegment, edges *epochEdges, minTier 
 		r.addLimits(limitsKey{key.tableID, minTier}, r.newLimits(segment, sum, key.riseID))
 	}
 	return nil
-}
-
-// visitSections calls visit for the sections of edges, which is indexed by epoch offset, and returns the number of
-// sections in the pages that it has decoded. buffer is the memory of a decoded page.
-func (s *Selection) visitSections(
-	segment storedSegment, edges *epochEdges, buffer *[]samplerow.Section, visit func(*samplerow.Section),
-) (decodedCount int, _ error) {
-	pages := segment.marker.GetPages()
-	for index, firstEdge := range pages.GetFirstEdges() {
-		isNeeded := slices.ContainsFunc(edges[:], func(ids *roaring.Bitmap) bool {
-			return ids != nil && ids.IntersectsWithInterval(uint64(firstEdge), uint64(pages.GetLastEdges()[index])+1)
-		})
-		if !isNeeded {
-			continue
-		}
-		err := visitValue(s.db, segment.id.encodePartKey(kindPage, index), func(value []byte) (err error) {
-			*buffer, err = samplerow.DecodeSections((*buffer)[:0], value, maxPageSectionCount)
-			return err
-		})
-		if err != nil {
-			return 0, err
-		}
-		decodedCount += len(*buffer)
-		for position := range *buffer {
-			section := &(*buffer)[position]
-			if ids := edges[section.EpochOffset]; ids != nil && ids.Contains(uint32(section.Edge)) {
-				visit(section)
-			}
-		}
-	}
-	return decodedCount, nil
 }
 
 // gapTracker turns the edges that have one reason in each of successive epochs into gaps. Its work is that of the changes.

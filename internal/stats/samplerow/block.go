@@ -64,9 +64,9 @@ type Attributes struct {
 
 // The first columns of a frame of sections. Those of Totals follow.
 const (
-	sectionEdge = iota
+	SectionEdge = iota
 	sectionChecksum
-	sectionEpochOffset
+	SectionEpochOffset
 	sectionCustomerMapDigest
 	sectionObservedFields
 	sectionTableID
@@ -75,16 +75,17 @@ const (
 	fixedSectionColumnCount
 )
 
-var sectionLayout = func() (layout Layout) {
+// SectionLayout describes a frame of sections.
+var SectionLayout = func() (layout Layout) {
 	for id := range uint64(fixedSectionColumnCount + totalCount) {
 		layout = append(layout, id)
 	}
 	return layout
 }()
 
-// EncodeSections returns a frame with an element for each of sections.
-func EncodeSections(sections []Section) []byte {
-	frame := sectionLayout.NewFrame()
+// BuildSectionFrame returns a frame with an element for each of sections.
+func BuildSectionFrame(sections []Section) Frame {
+	frame := SectionLayout.NewFrame()
 	for column := range frame {
 		frame[column] = make([]uint64, len(sections))
 	}
@@ -98,32 +99,39 @@ func EncodeSections(sections []Section) []byte {
 			frame[fixedSectionColumnCount+column][index] = value
 		}
 	}
-	return sectionLayout.Encode(frame)
+	return frame
 }
 
-// DecodeSections is the inverse of EncodeSections, for at most maxCount sections. It appends them to sections.
-func DecodeSections(sections []Section, data []byte, maxCount int) ([]Section, error) {
-	frame, err := sectionLayout.Decode(data, maxCount)
+// ReadElement sets s to the element of frame at index.
+func (s *Section) ReadElement(frame Frame, index int) error {
+	if offset := frame[SectionEpochOffset][index]; offset >= MinuteEpochCount {
+		return fmt.Errorf("a section has the epoch offset %d, expected less than %d", offset, MinuteEpochCount)
+	}
+	s.Edge, s.Checksum = traffic.EdgeID(frame[SectionEdge][index]), uint32(frame[sectionChecksum][index])
+	s.Attributes = Attributes{
+		EpochOffset:       int(frame[SectionEpochOffset][index]),
+		CustomerMapDigest: frame[sectionCustomerMapDigest][index],
+		ObservedFields:    traffic.FieldSet(frame[sectionObservedFields][index]),
+		TableID:           frame[sectionTableID][index],
+		RiseID:            uint32(frame[sectionRiseID][index]),
+		Degradation:       Degradation(frame[sectionDegradation][index]),
+	}
+	for column := range s.Totals {
+		s.Totals[column] = frame[fixedSectionColumnCount+column][index]
+	}
+	return nil
+}
+
+func decodeSections(data []byte) ([]Section, error) {
+	frame, err := SectionLayout.Decode(data, MinuteEpochCount)
 	if err != nil {
 		return nil, fmt.Errorf("decode sections: %w", err)
 	}
-	sections = slices.Grow(sections, frame.Len())
-	for index := range frame.Len() {
-		if offset := frame[sectionEpochOffset][index]; offset >= MinuteEpochCount {
-			return nil, fmt.Errorf("a section has the epoch offset %d, expected less than %d", offset, MinuteEpochCount)
+	sections := make([]Section, frame.Len())
+	for index := range sections {
+		if err := sections[index].ReadElement(frame, index); err != nil {
+			return nil, err
 		}
-		s := Section{Edge: traffic.EdgeID(frame[sectionEdge][index]), Checksum: uint32(frame[sectionChecksum][index]), Attributes: Attributes{
-			EpochOffset:       int(frame[sectionEpochOffset][index]),
-			CustomerMapDigest: frame[sectionCustomerMapDigest][index],
-			ObservedFields:    traffic.FieldSet(frame[sectionObservedFields][index]),
-			TableID:           frame[sectionTableID][index],
-			RiseID:            uint32(frame[sectionRiseID][index]),
-			Degradation:       Degradation(frame[sectionDegradation][index]),
-		}}
-		for column := range s.Totals {
-			s.Totals[column] = frame[fixedSectionColumnCount+column][index]
-		}
-		sections = append(sections, s)
 	}
 	return sections, nil
 }
@@ -177,7 +185,7 @@ func (b *Block) Encode() *rowpb.Block {
 func (b *Block) EncodeQuickly() *rowpb.Block { return b.buildMessage(RowLayout.EncodeQuickly(b.Rows)) }
 
 func (b *Block) buildMessage(rows []byte) *rowpb.Block {
-	return &rowpb.Block{Minute: int64(b.Minute), Direction: uint32(b.Direction), RaisedWeights: b.RaisedWeights, Sections: EncodeSections(b.Sections), Rows: rows}
+	return &rowpb.Block{Minute: int64(b.Minute), Direction: uint32(b.Direction), RaisedWeights: b.RaisedWeights, Sections: SectionLayout.Encode(BuildSectionFrame(b.Sections)), Rows: rows}
 }
 
 // CheckBlockHeader returns the number of rows of message, if the fields that need no decoding are valid.
@@ -205,7 +213,7 @@ func (d *BlockDecoder) DecodeBlock(message *rowpb.Block) (_ *Block, err error) {
 	if _, err = CheckBlockHeader(message); err != nil {
 		return nil, err
 	}
-	if b.Sections, err = DecodeSections(nil, message.GetSections(), MinuteEpochCount); err != nil {
+	if b.Sections, err = decodeSections(message.GetSections()); err != nil {
 		return nil, err
 	}
 	if b.Rows, err = RowLayout.decodeInto(&d.rowValues, message.GetRows(), MaxBlockRowCount); err != nil {

@@ -14,16 +14,18 @@ import (
 
 // decodeBlocks returns the rows of the blocks of chunk that may have one of customers.
 func decodeBlocks(chunk []byte, rowCount int, customers traffic.ValueRange) (samplerow.Frame, error) {
-	reader, rows := newBlockReader(), samplerow.RowLayout.NewFrame()
-	return rows, reader.visitBlocks(chunk, rowCount, customers, func() error {
-		for column := range rows {
-			if err := reader.readColumns(column); err != nil {
-				return err
-			}
-		}
+	reader, rows := chunkFormat.acquireReader(), samplerow.RowLayout.NewFrame()
+	defer reader.release()
+	hasCustomer := func(first, last uint64) bool { return first <= customers.Last.Low && customers.First.Low <= last }
+	actualCount, err := reader.visitBlocks(chunk, hasCustomer, func() error {
+		err := reader.readAllColumns()
 		rows.AppendFrame(reader.rows)
-		return nil
+		return err
 	})
+	if err == nil && actualCount != rowCount {
+		err = errMalformedBlock
+	}
+	return rows, err
 }
 
 func decodeChunk(t testing.TB, chunk []byte, rowCount int) samplerow.Frame {
@@ -66,7 +68,7 @@ func TestDecodedChunkEqualsItsRows(t *testing.T) {
 	random := rand.New(rand.NewPCG(43, 1))
 	for range 400 {
 		expected := drawRows(random, 1+random.IntN(3<<random.IntN(11)))
-		if actual := decodeChunk(t, encodeChunk(expected), expected.Len()); !reflect.DeepEqual(actual, expected) {
+		if actual := decodeChunk(t, chunkFormat.encodeFrame(expected), expected.Len()); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("the decoded rows are %v, expected %v", actual, expected)
 		}
 	}
@@ -75,7 +77,7 @@ func TestDecodedChunkEqualsItsRows(t *testing.T) {
 func TestReadOfOneCustomerDecodesOnlyItsBlocks(t *testing.T) {
 	rows := drawRows(rand.New(rand.NewPCG(43, 2)), maxChunkRowCount)
 	// Customer 4 has the rows from 2,800 to 3,499.
-	actual, err := decodeBlocks(encodeChunk(rows), rows.Len(), traffic.NewValueRange(4, 4))
+	actual, err := decodeBlocks(chunkFormat.encodeFrame(rows), rows.Len(), traffic.NewValueRange(4, 4))
 	if testkit.RequireNoError(t, err); !reflect.DeepEqual(actual, rows.SliceElements(2*maxBlockRowCount, 4*maxBlockRowCount)) {
 		t.Errorf("the read has %d rows, expected those of the third and fourth block", actual.Len())
 	}
@@ -85,7 +87,7 @@ func TestDamagedChunkIsRefusedOrHasItsRowCount(t *testing.T) {
 	random := rand.New(rand.NewPCG(43, 3))
 	for range 100 {
 		rows := drawRows(random, 1+random.IntN(40))
-		chunk := encodeChunk(rows)
+		chunk := chunkFormat.encodeFrame(rows)
 		if _, err := decodeBlocks(chunk[:random.IntN(len(chunk))], rows.Len(), encloseCustomers(nil)); err == nil {
 			t.Fatal("a truncated chunk was decoded, expected an error")
 		}
