@@ -136,7 +136,15 @@ func (a *Aggregate) ViewTop(revision uint64, dimension traffic.Dimension, measur
 		return nil, err
 	}
 	cached := &cache.tops[getMeasureIndex(measure)]
-	if top := cached.Load(); top != nil && top.Revision >= revision && (limit <= top.rowCount || minValue >= top.cutoff) {
+	isUsable := func(top *topView) bool {
+		return top != nil && top.Revision >= revision && (limit <= top.rowCount || minValue >= top.cutoff)
+	}
+	if top := cached.Load(); isUsable(top) {
+		return top.View, nil
+	}
+	cache.topMutex.Lock()
+	defer cache.topMutex.Unlock()
+	if top := cached.Load(); isUsable(top) {
 		return top.View, nil
 	}
 	return a.viewPart(cache, id, revision, func() *View {

@@ -37,6 +37,11 @@ type viewCache struct {
 	// running is nil, or the sum of sources.tables.
 	running *accumulator
 
+	// A reader holds updateMutex to update the cache, and topMutex to scan it for tops. The others then wait for that
+	// result, and not for mutex. Hundreds of them would otherwise each lock it in turn, ahead of UpdateRunningSums.
+	// topMutex is taken before updateMutex, and that before mutex. See journal/new-leader-work.md.
+	updateMutex, topMutex sync.Mutex
+
 	// buildMutex is held while the next whole view is built.
 	buildMutex sync.Mutex
 	whole      atomic.Pointer[View]
@@ -143,7 +148,7 @@ func (a *Aggregate) readCache(cache *viewCache, id viewID, revision uint64, need
 	cache.mutex.RLock()
 	for revision = min(revision, a.Revision()); err == nil && !cache.hasReached(revision, needsRunning); {
 		cache.mutex.RUnlock()
-		err = a.updateCache(cache, id, revision, needsRunning)
+		err = a.updateCacheOnce(cache, id, revision, needsRunning)
 		cache.mutex.RLock()
 	}
 	defer cache.mutex.RUnlock()
@@ -154,6 +159,19 @@ func (a *Aggregate) readCache(cache *viewCache, id viewID, revision uint64, need
 		return fmt.Errorf("merge %s of epoch %d: %w", id.dimension, a.config.Epoch, err)
 	}
 	return nil
+}
+
+// updateCacheOnce is updateCache for a reader. Of those that need the same update, only the first takes the write lock.
+func (a *Aggregate) updateCacheOnce(cache *viewCache, id viewID, revision uint64, needsRunning bool) error {
+	cache.updateMutex.Lock()
+	defer cache.updateMutex.Unlock()
+	cache.mutex.RLock()
+	hasReached := cache.hasReached(revision, needsRunning)
+	cache.mutex.RUnlock()
+	if hasReached {
+		return nil
+	}
+	return a.updateCache(cache, id, revision, needsRunning)
 }
 
 func (c *viewCache) hasReached(revision uint64, needsRunning bool) bool {
