@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
@@ -24,20 +25,24 @@ const (
 	minGCPercent, maxGCPercent = 20, 200
 	// usualEpochCount is the number of epochs whose least allocation sets the headroom, which a start or an election thus does not raise.
 	usualEpochCount = 3
+	// minFailoverGCPercent applies while the usual allocation is a follower's. A settled leader has about as much. At
+	// minGCPercent, a new leader of 16,667 edges spent a fifth of its time on collections. See journal/new-leader-work.md.
+	minFailoverGCPercent = 60
 )
 
 // PrepareBoundaries does, late in each epoch, the work that the summaries of the next boundary
 // would otherwise start and then compete with. See journal/coordinator-speed.md.
-func PrepareBoundaries(ctx context.Context, tasks Tasks, clock Clock, replica Replica) {
+func PrepareBoundaries(ctx context.Context, tasks Tasks, clock Clock, node Replica) {
 	var preparedEpoch traffic.Epoch
 	wasLeader := false
 	collector := gcController{previousBytes: readHeap().allocatedBytes}
 	tasks.RepeatOnChange(ctx, "prepare for the boundary", preparationLeadTime/12, preparationLeadTime, func(ctx context.Context) error {
+		collector.leadership, _ = node.Leadership()
 		if epoch := traffic.EpochAt(clock.ReadClock().Add(preparationLeadTime)); epoch != preparedEpoch {
 			preparedEpoch = epoch
-			replica.Checkpoint()
+			node.Checkpoint()
 			wait.Sleep(ctx, checkpointDuration)
-			isLeader := replica.IsLeader()
+			isLeader := node.IsLeader()
 			if wasLeader && !isLeader {
 				// A follower allocates too little to collect soon. The first collection empties the pools.
 				runtime.GC()
@@ -57,6 +62,9 @@ type gcController struct {
 	previousBytes uint64
 	epochBytes    [usualEpochCount]uint64
 	percent       int
+	leadership    replica.Leadership
+	// followerEpochCount is the calls of prepareHeap until epochBytes has no epoch in which another member led.
+	followerEpochCount int
 }
 
 // prepareHeap keeps the collector out of the next epoch, if that allocates as much as the last one.
@@ -64,6 +72,9 @@ func (c *gcController) prepareHeap() {
 	allocatedBytes := readHeap().allocatedBytes
 	copy(c.epochBytes[1:], c.epochBytes[:])
 	c.epochBytes[0], c.previousBytes = allocatedBytes-c.previousBytes, allocatedBytes
+	if c.followerEpochCount = max(c.followerEpochCount-1, 0); c.leadership.Leader != "" && !c.leadership.IsLeader {
+		c.followerEpochCount = usualEpochCount + 1
+	}
 	if c.adjustPercent(); readHeap().wouldCollectWithin(c.epochBytes[0]) {
 		runtime.GC()
 	}
@@ -71,7 +82,11 @@ func (c *gcController) prepareHeap() {
 
 // adjustPercent follows the live heap, which a leader's first epoch triples. See journal/leader-memory.md.
 func (c *gcController) adjustPercent() {
-	if percent := readHeap().computeGCPercent(slices.Min(c.epochBytes[:])); percent != c.percent && os.Getenv("GOGC") == "" {
+	percent := readHeap().computeGCPercent(slices.Min(c.epochBytes[:]))
+	if c.leadership.IsLeader && c.followerEpochCount > 0 {
+		percent = max(percent, minFailoverGCPercent)
+	}
+	if percent != c.percent && os.Getenv("GOGC") == "" {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}

@@ -3,7 +3,10 @@ package epochs
 import (
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"testing"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 )
 
 func TestCollectionsFollowAnEpochsAllocation(t *testing.T) {
@@ -42,4 +45,24 @@ func TestHeadroomDoesNotFollowAGrowingHeap(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(added)
+}
+
+func TestNewLeaderDoesNotKeepTheHeadroomOfAFollower(t *testing.T) {
+	t.Setenv("GOGC", "")
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	live := make([]byte, 512<<20) // Its pages are never touched.
+	runtime.GC()
+	collector := gcController{previousBytes: readHeap().allocatedBytes, leadership: replica.Leadership{Leader: "a"}}
+	collector.prepareHeap()
+	percents := []int{collector.percent}
+	collector.leadership = replica.Leadership{Leader: "b", IsLeader: true}
+	for range usualEpochCount + 2 {
+		collector.adjustPercent()
+		percents = append(percents, collector.percent)
+		collector.prepareHeap()
+	}
+	if expected := []int{20, 60, 60, 60, 60, 20}; !slices.Equal(percents, expected) {
+		t.Errorf("the percentages are %v, expected %v", percents, expected)
+	}
+	runtime.KeepAlive(live)
 }

@@ -51,6 +51,7 @@ func (m *Merger) Run(ctx context.Context) {
 		watch := m.tasks.NewWatch()
 		if !m.replica.IsLeader() {
 			clear(m.summed[:])
+			m.progress.ledEdgeCount.Store(0)
 			m.progress.signalUpdate()
 			m.cache.evictEntries()
 			watch.IgnoreStore().Wait(ctx, ReportingDeadline)
@@ -66,6 +67,7 @@ func (m *Merger) Run(ctx context.Context) {
 func (m *Merger) mergeRound(state *store.State) (timeout time.Duration) {
 	start := time.Now()
 	newest := m.progress.FindNewestEpoch(state)
+	m.progress.ledEdgeCount.Store(int64(m.progress.countEdges(state, traffic.EpochAt(m.clock.ReadClock())-1)))
 	isReported := newest >= state.Cutoff && m.progress.isReported(state, newest)
 	isPaced := start.Sub(m.pacedAt) >= pacingInterval || isReported && m.progress.readyEpoch.Load() < int64(newest)
 	timeout = traffic.EpochDuration

@@ -16,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 // ReportingDeadline is how long after its end an epoch becomes the default one, whichever summaries it lacks.
@@ -50,6 +51,8 @@ type Progress struct {
 	rosters *Rosters
 	// readyEpoch is the last epoch that Merger found reported and merged.
 	readyEpoch atomic.Int64
+	// ledEdgeCount is the edges of the last ended epoch while this coordinator leads, and otherwise 0. Merger sets it.
+	ledEdgeCount atomic.Int64
 	// fleetReadyEpoch is the last argument of MarkFleetReady.
 	fleetReadyEpoch atomic.Int64
 	// lateEpoch is the last epoch that MarkFleetReady has skipped.
@@ -119,7 +122,12 @@ func (p *Progress) chooseDefaultEpochAt(now time.Time) traffic.Epoch {
 func (p *Progress) IsMerging(now time.Time) bool {
 	epoch := traffic.EpochAt(now) - 1
 	age := now.Sub(epoch.End())
-	return age < minMergingTime || age < ReportingDeadline && p.readyEpoch.Load() < int64(epoch)
+	return age < minMergingTime || age < p.findMergeDeadline() && p.readyEpoch.Load() < int64(epoch)
+}
+
+// findMergeDeadline returns how long after a boundary other work waits for this coordinator's merge.
+func (p *Progress) findMergeDeadline() time.Duration {
+	return computeMergeDeadline(int(p.ledEdgeCount.Load()))
 }
 
 // ShouldDeferWork reports whether bulk work that can wait would delay the newest answer. That
@@ -137,10 +145,15 @@ var idleOffsets = []time.Duration{minMergingTime, StragglerDeadline, ReportingDe
 func (p *Progress) WaitForIdleTime(ctx context.Context) error {
 	for ctx.Err() == nil {
 		watch := p.tasks.NewWatch().IgnoreStore()
-		if now := p.clock.ReadClock(); traffic.EpochAt(now).End().Sub(now) > idleLeadTime && !p.ShouldDeferWork() {
+		now := p.clock.ReadClock()
+		if traffic.EpochAt(now).End().Sub(now) > idleLeadTime && !p.ShouldDeferWork() {
 			break
 		}
-		watch.Wait(ctx, idleOffsets...)
+		if now.Sub(traffic.EpochAt(now).Start()) >= ReportingDeadline && p.IsMerging(now) {
+			wait.Sleep(ctx, readyPollInterval) // The end of a late merge is no change that watch reports.
+		} else {
+			watch.Wait(ctx, idleOffsets...)
+		}
 	}
 	return ctx.Err()
 }

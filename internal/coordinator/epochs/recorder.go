@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
@@ -44,8 +43,6 @@ type Recorder struct {
 	cache     *Cache
 	progress  *Progress
 	listSpans func() []backfill.Span
-	// edgeCount is that of the last result of readProgress.
-	edgeCount atomic.Int64
 }
 
 // NewRecorder returns the recorder of the epochs in cache. listSpans is backfill.Scheduler.ListSpans.
@@ -63,7 +60,7 @@ func (r *Recorder) Run(ctx context.Context) {
 		EstimateLoad:    r.cache.estimates.FindLastLoad,
 		Propose:         r.log.ProposeCommand,
 		CommandPrefix:   store.EncodeHistory(nil),
-		WaitForIdleTime: r.waitForMerge,
+		WaitForIdleTime: r.progress.WaitForIdleTime,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		// A backlog's ingest needs the other processors.
 		WorkerCount: min(max(runtime.GOMAXPROCS(0)*3/4, 1), maxWorkerCount),
@@ -97,14 +94,6 @@ func (r *Recorder) Run(ctx context.Context) {
 	})
 }
 
-func (r *Recorder) findDeadline() time.Duration {
-	return computeRecordingDeadline(int(r.edgeCount.Load()))
-}
-
-func (r *Recorder) waitForMerge(ctx context.Context) error {
-	return r.progress.waitForMerge(ctx, r.findDeadline())
-}
-
 // signalChanges signals each change that can give history work. It returns once this coordinator no longer leads in term.
 func (r *Recorder) signalChanges(ctx context.Context, term uint64, changed chan struct{}) {
 	for ctx.Err() == nil {
@@ -114,13 +103,13 @@ func (r *Recorder) signalChanges(ctx context.Context, term uint64, changed chan 
 		}
 		wait.SendSignal(changed)
 		wait.Sleep(ctx, historyInterval)
-		watch.Wait(ctx, append(slices.Clip(idleOffsets), r.findDeadline())...)
+		watch.Wait(ctx, append(slices.Clip(idleOffsets), r.progress.findMergeDeadline())...)
 	}
 }
 
 // readProgress returns the store's state at the next idle time.
 func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progress history.Progress, err error) {
-	if err := r.waitForMerge(ctx); err != nil {
+	if err := r.progress.WaitForIdleTime(ctx); err != nil {
 		return progress, err
 	}
 	// In this order, the state has every summary that precedes a span.
@@ -129,7 +118,6 @@ func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progr
 	progress = describeState(state, r.shard)
 	progress.First, progress.Last = state.Catalog.FindFirstEpoch(r.shard), r.progress.findRecordableEpoch(state)
 	progress.EdgeCount = r.progress.countEdges(state, progress.Last)
-	r.edgeCount.Store(int64(progress.EdgeCount))
 	progress.Backfills, progress.Now = r.selectBackfills(state, spans), time.Now()
 	progress.IsReconnecting = isReconnecting
 	progress.ReportRetention = r.limits.FindRetention().Reports

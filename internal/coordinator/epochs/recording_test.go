@@ -7,23 +7,24 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-func TestHistoryOfALargeShardWaitsLongerForTheMerge(t *testing.T) {
+func TestWorkOfALargeShardWaitsLongerForTheMerge(t *testing.T) {
 	const epoch traffic.Epoch = 1000
 	for _, test := range []struct {
 		edgeCount  int
 		readyEpoch traffic.Epoch
 		age        time.Duration
-		isLate     bool
+		isDeferred bool
 	}{
 		{300, epoch - 1, ReportingDeadline, false},
 		{4000, epoch - 1, ReportingDeadline, true},
 		{4000, epoch, ReportingDeadline, false},
-		{100_000, epoch - 1, maxRecordingDeadline - 1, true},
-		{100_000, epoch - 1, maxRecordingDeadline, false},
+		{100_000, epoch - 1, maxMergeDeadline - 1, true},
+		{100_000, epoch - 1, maxMergeDeadline, false},
 	} {
 		var progress Progress
 		progress.readyEpoch.Store(int64(test.readyEpoch))
-		if actual := progress.isMergeLateAt(epoch.End().Add(test.age), computeRecordingDeadline(test.edgeCount)); actual != test.isLate {
+		progress.ledEdgeCount.Store(int64(test.edgeCount))
+		if actual := progress.shouldDeferWorkAt(epoch.End().Add(test.age)); actual != test.isDeferred {
 			t.Errorf("%+v: the result is %t", test, actual)
 		}
 	}

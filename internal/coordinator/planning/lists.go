@@ -22,13 +22,13 @@ type listState struct {
 }
 
 // PlanLists chooses the key lists of each epoch from the one before it, and passes the updates
-// to sendUpdate, until ctx ends. It starts at the reporting deadline, so it delays no answer.
+// to sendUpdate, until ctx ends. It starts at the reporting deadline, or after a later merge, so it delays no answer.
 func (p *Service) PlanLists(ctx context.Context, sendUpdate func(traffic.EdgeID, traffic.Direction, []byte)) {
 	var states [traffic.DirectionCount]listState
 	p.tasks.RepeatAsLeader(ctx, "plan the key lists", allocator.PlanInterval, traffic.EpochDuration, func(ctx context.Context) error {
 		now := p.clock.ReadClock()
 		epoch := traffic.EpochAt(now)
-		if now.Sub(epoch.Start()) < epochs.ReportingDeadline {
+		if now.Sub(epoch.Start()) < epochs.ReportingDeadline || p.epochs.IsMerging(now) {
 			return nil
 		}
 		for _, direction := range traffic.BothDirections.List() {
