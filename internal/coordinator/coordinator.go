@@ -228,6 +228,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		loops: []func(context.Context){
 			self.PollMembers,
 			func(ctx context.Context) { self.PlaceLeader(ctx, edges) },
+			func(ctx context.Context) { self.BalanceAfterFailover(ctx, edges) },
 			syncer.MaintainCatalog,
 			syncer.FollowFirstShard,
 			reads.TrackDefaultEpoch,

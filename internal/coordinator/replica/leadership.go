@@ -17,6 +17,8 @@ const (
 type leadership struct {
 	view              Leadership
 	leaderID, votedID uint64
+	// previousLeaderID is the last leader other than this member, or raft.None.
+	previousLeaderID uint64
 	// changeTick is when the term or the leader last changed, membershipTick when the
 	// membership did, and leaderTick when a leader was last known.
 	changeTick, membershipTick, leaderTick uint64
@@ -82,6 +84,9 @@ func (c *core) updateLeadership() {
 	if status.Lead != l.leaderID || status.GetTerm() != l.view.Term {
 		if l.leaderID = status.Lead; l.leaderID != raft.None {
 			l.leaderTick = c.tickCount
+		}
+		if l.leaderID != raft.None && l.leaderID != c.id() {
+			l.previousLeaderID = l.leaderID
 		}
 		l.abortTick = 0
 		l.changeTick = c.tickCount

@@ -36,6 +36,13 @@ func (n *Node) TransferToPreferred(excludedNames ...string) (isStarted bool) {
 	return isStarted
 }
 
+// TransferAfterFailover is TransferToPreferred while the previous leader is absent. The longer log wins the election
+// after its loss, so all leaders of a lost machine can move to the same other one.
+func (n *Node) TransferAfterFailover(excludedNames ...string) (isStarted bool) {
+	n.step(func(c *core) { isStarted = c.isPreviousLeaderAbsent() && c.transferToPreferred(excludedNames...) })
+	return isStarted
+}
+
 // rankMember returns the index of name in the preference. Names that are not listed share the last rank.
 func (c *core) rankMember(name string) int {
 	if index := slices.Index(c.leaderPreference, name); index >= 0 {
@@ -96,9 +103,15 @@ func (c *core) transferToPreferred(excludedNames ...string) bool {
 func (c *core) isReadyToLead(follower peer, progress tracker.Progress, minIndex uint64) bool {
 	stableTick := follower.probeTick
 	// A gap in the contact with a slow leader may be that leader's own.
-	if !c.stalls.isSlow() {
+	// A follower has had no reason to contact this member before the loss of their leader.
+	if isSurvivor := c.isPreviousLeaderAbsent() && follower.activeTick <= c.leadership.changeTick; !isSurvivor && !c.stalls.isSlow() {
 		stableTick = max(stableTick, follower.activeTick)
 	}
 	hasCaughtUp := follower.appliedIndex > 0 && follower.appliedIndex+maxLagCount >= minIndex
 	return !progress.IsLearner && progress.State == tracker.StateReplicate && c.tickCount-stableTick >= stableTicks && hasCaughtUp
+}
+
+// isPreviousLeaderAbsent reports whether the last other leader has been silent for activeTicks.
+func (c *core) isPreviousLeaderAbsent() bool {
+	return c.leadership.previousLeaderID != raft.None && !c.isActive(c.leadership.previousLeaderID)
 }

@@ -110,3 +110,18 @@ func TestStoppingLeaderHandsOverToTheSecondChoice(t *testing.T) {
 		s.requireLeader(second)
 	})
 }
+
+func TestThirdChoiceHandsOverAtOnceAfterAFailover(t *testing.T) {
+	runPlacementSeeds(t, func(s *simulation, first, second *host) {
+		s.runFor(stableTicks * tickInterval)
+		// The third choice gets the longer log, and so wins the election.
+		s.isolate(second)
+		s.commit(first)
+		s.cutPower(first)
+		clear(s.blockedLinks)
+		s.runFor(3 * time.Second)
+		s.requireLeader(s.findHost(s.leaderPreference[2]))
+		s.runTransfers(2 * time.Second)
+		s.requireLeader(second)
+	})
+}
