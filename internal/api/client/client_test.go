@@ -209,3 +209,24 @@ func TestQueryOfAnOlderEpochWaitsLongerForItsCoordinator(t *testing.T) {
 		t.Errorf("Query returned %v after %d requests to the other coordinator, expected nil after 0", err, otherCount.Load())
 	}
 }
+
+func TestClientOfASlowClusterAsksOneCoordinator(t *testing.T) {
+	var requestCount atomic.Int32
+	var urls []string
+	for range 3 {
+		urls = append(urls, startFaultyServer(t, &requestCount, func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(api.ReadTimeout / 4)
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprint(w, "{}")
+		}))
+	}
+	c := newClient(t, client.Config{URLs: urls})
+	for range 2 {
+		requestCount.Store(0)
+		_, err := c.Query(t.Context(), topRequest)
+		testkit.RequireNoError(t, err)
+	}
+	if requestCount.Load() != 1 {
+		t.Errorf("the second query made %d requests, expected 1", requestCount.Load())
+	}
+}

@@ -25,8 +25,9 @@ import (
 var ErrUnreachable = errors.New("no coordinator is reachable")
 
 const (
-	// A read waits its timeout over hedgeDivisor for one coordinator, before it also asks the next.
-	hedgeDivisor = 10
+	// A read also asks the next coordinator after twice the time of the last reply, within these percentages of its timeout.
+	// With a fixed delay, the clients of a slow cluster multiply its load, and keep it slow. See journal/new-leader-work.md.
+	minHedgePercent, maxHedgePercent = 10, 80
 	// timeoutMargin lets a coordinator report its own timeout before the client's expires.
 	timeoutMargin = 2 * time.Second
 	// maxIdleConnections is per coordinator, and lets concurrent callers reuse connections.
@@ -40,6 +41,8 @@ type Client struct {
 	http   *http.Client
 	// preferredIndex is the index in config.URLs of the coordinator that last answered.
 	preferredIndex atomic.Int64
+	// lastReplyPercent is the duration of the last read that a coordinator has answered or refused, as a percentage of its timeout.
+	lastReplyPercent atomic.Int64
 }
 
 // New returns a client. It makes no connection yet.
@@ -117,11 +120,15 @@ func (c *Client) sendToAny(ctx context.Context, call call) ([]byte, error) {
 		if startedCount < len(urls) {
 			index := (firstIndex + startedCount) % len(urls)
 			go func() {
+				start := time.Now()
 				body, err := c.send(ctx, call, urls[index])
+				if _, isRefused := errors.AsType[*errortype.Problem](err); call.method == http.MethodGet && (err == nil || isRefused) {
+					c.lastReplyPercent.Store(int64(100 * time.Since(start) / call.timeout))
+				}
 				attempts <- attempt{index, body, err}
 			}()
 			if call.method == http.MethodGet {
-				hedge = time.After(call.timeout / hedgeDivisor)
+				hedge = time.After(call.timeout * time.Duration(min(max(2*c.lastReplyPercent.Load(), minHedgePercent), maxHedgePercent)) / 100)
 			}
 		}
 		select {

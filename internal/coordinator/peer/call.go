@@ -70,6 +70,9 @@ func shareFields(destination, source proto.Message) {
 type HedgeOption struct {
 	grpc.EmptyCallOption
 	Delay time.Duration
+	// WaitsIfBusy adds no address while the last one that was asked replies to any other call once in each Delay.
+	// It is for a call that the others would pass on to that address, which would triple its load when it is slow.
+	WaitsIfBusy bool
 }
 
 // OrderOption makes one call ask Addresses, in that order.
@@ -87,14 +90,14 @@ func (p *Pool) findOrder(method string, addresses []string, options []grpc.CallO
 	return p.orderAddresses(method, addresses)
 }
 
-func findHedgeDelay(method string, options []grpc.CallOption) time.Duration {
+func findHedge(method string, options []grpc.CallOption) HedgeOption {
 	for _, option := range options {
 		if hedge, isHedge := option.(HedgeOption); isHedge {
-			return hedge.Delay
+			return hedge
 		}
 	}
 	descriptor := peerpb.File_peerpb_peer_proto.Services().Get(0).Methods().ByName(protoreflect.Name(path.Base(method)))
-	return time.Duration(proto.GetExtension(descriptor.Options(), peerpb.E_HedgeDelayMs).(uint32)) * time.Millisecond
+	return HedgeOption{Delay: time.Duration(proto.GetExtension(descriptor.Options(), peerpb.E_HedgeDelayMs).(uint32)) * time.Millisecond}
 }
 
 // NewTransport returns a transport whose result is the first reply from any of addresses, or
@@ -112,18 +115,24 @@ func (p *Pool) NewTransport(addresses ...string) Transport {
 		remaining := p.findOrder(method, addresses, options)
 		finished := make(chan attempt, len(remaining))
 		err := fmt.Errorf("%w: no coordinator's address is known", errortype.ErrPeerUnreachable)
-		for pendingCount := 0; pendingCount > 0 || len(remaining) > 0; {
-			var hedge <-chan time.Time
+		hedge := findHedge(method, options)
+		var askedAddress string
+		for pendingCount, isBusy := 0, false; pendingCount > 0 || len(remaining) > 0; {
+			var hedgeTimer <-chan time.Time
 			if len(remaining) > 0 {
+				hedgeTimer = time.After(hedge.Delay)
+			}
+			if len(remaining) > 0 && !isBusy {
+				askedAddress, remaining = remaining[0], remaining[1:]
 				go func(address string, reply proto.Message) {
 					finished <- attempt{address, reply, p.callAddress(ctx, address, method, request, reply)}
-				}(remaining[0], reply.ProtoReflect().New().Interface())
-				remaining = remaining[1:]
-				hedge = time.After(findHedgeDelay(method, options))
+				}(askedAddress, reply.ProtoReflect().New().Interface())
 				pendingCount++
 			}
+			isBusy = false
 			select {
-			case <-hedge:
+			case <-hedgeTimer:
+				isBusy = hedge.WaitsIfBusy && p.hasRepliedWithin(askedAddress, hedge.Delay)
 			case last := <-finished:
 				if !errors.Is(last.err, errortype.ErrUnavailable) {
 					p.recordReply(method, last.address)

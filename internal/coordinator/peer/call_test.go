@@ -18,6 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -81,7 +82,7 @@ func TestEveryShardMethodHasHedgeDelay(t *testing.T) {
 	perMemberMethods := []string{"ReportStatus", "PollStanding", "DescribeMember", "SurveyMembers", "SealShard", "AdoptCatalog", "CommitActivation"}
 	for _, method := range peerpb.Coordinator_ServiceDesc.Methods {
 		isPerMember := slices.Contains(perMemberMethods, method.MethodName)
-		if !isPerMember && !strings.HasPrefix(method.MethodName, "WaitFor") && findHedgeDelay(method.MethodName, nil) == 0 {
+		if !isPerMember && !strings.HasPrefix(method.MethodName, "WaitFor") && findHedge(method.MethodName, nil).Delay == 0 {
 			t.Errorf("%s has no hedge_delay_ms, so every member of a shard would run it", method.MethodName)
 		}
 	}
@@ -118,4 +119,37 @@ func TestOtherProtocolVersionIsRefused(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), upgradeAdvice) {
 		t.Errorf("a call to version 1 of the service returned %v, expected the advice %q", err, upgradeAdvice)
 	}
+}
+
+func TestCallWaitsForACoordinatorThatRepliesToOtherCalls(t *testing.T) {
+	const delay = 250 * time.Millisecond
+	var isSilent atomic.Bool
+	busyAddress := startServer(t, func(ctx context.Context, name string) (uint64, error) {
+		if name == "slow" || isSilent.Load() {
+			<-ctx.Done()
+		}
+		return 1, ctx.Err()
+	})
+	otherAddress := startServer(t, func(context.Context, string) (uint64, error) { return 2, nil })
+	pool := newTestPool(t)
+	go func() {
+		for wait.Sleep(t.Context(), time.Millisecond) {
+			_, _ = NewClient(pool.NewTransport(busyAddress)).ReadBlob(t.Context(), &peerpb.BlobName{})
+		}
+	}()
+	testkit.WaitUntil(t, func() error {
+		_, _ = NewClient(pool.NewTransport(busyAddress)).ReadBlob(t.Context(), &peerpb.BlobName{})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*delay)
+		defer cancel()
+		options := []grpc.CallOption{OrderOption{Addresses: []string{busyAddress, otherAddress}}, HedgeOption{Delay: delay, WaitsIfBusy: true}}
+		if reply, err := NewClient(pool.NewTransport()).ReadBlob(ctx, &peerpb.BlobName{Name: "slow"}, options...); err == nil {
+			return fmt.Errorf("coordinator %d has replied, expected a timeout at the busy one", reply.GetVersion())
+		}
+		isSilent.Store(true)
+		reply, err := NewClient(pool.NewTransport()).ReadBlob(t.Context(), &peerpb.BlobName{Name: "slow"}, options...)
+		if reply.GetVersion() != 2 {
+			t.Errorf("once the first coordinator is silent, ReadBlob = %v, %v, expected version 2", reply, err)
+		}
+		return nil
+	})
 }

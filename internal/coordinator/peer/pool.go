@@ -33,6 +33,8 @@ type Pool struct {
 	// replyOrders holds the value of replyCount at each route's last reply.
 	replyOrders map[route]uint64
 	replyCount  uint64
+	// replyTimes has the last reply of each address to any method.
+	replyTimes map[string]time.Time
 }
 
 type route struct{ method, address string }
@@ -56,6 +58,7 @@ func NewPool(dialOptions []grpc.DialOption, addressOverrides map[string]string) 
 		addressOverrides: addressOverrides,
 		connections:      map[string]*grpc.ClientConn{},
 		replyOrders:      map[route]uint64{},
+		replyTimes:       map[string]time.Time{},
 	}
 }
 
@@ -102,4 +105,11 @@ func (p *Pool) recordReply(method, address string) {
 	defer p.mutex.Unlock()
 	p.replyCount++
 	p.replyOrders[route{method, address}] = p.replyCount
+	p.replyTimes[address] = time.Now()
+}
+
+func (p *Pool) hasRepliedWithin(address string, duration time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.replyTimes[address]) < duration
 }
