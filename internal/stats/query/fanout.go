@@ -99,7 +99,8 @@ func queryParts(ctx context.Context, parts []*part, request *ShardRequest) error
 	if len(parts) == 0 || slices.ContainsFunc(parts, func(p *part) bool { return p.err == nil }) {
 		return nil
 	}
-	err := parts[0].err
+	// A limit on pulls passes within seconds, whatever the state of the other shards, and the caller can read sample rows instead.
+	err := parts[max(slices.IndexFunc(parts, func(p *part) bool { return p.reason == traffic.ReasonPullLimited }), 0)].err
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrBadRequest) {
 		return err
 	}

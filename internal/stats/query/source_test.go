@@ -45,3 +45,14 @@ func TestRefusalOfAShardHasItsOwnReason(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreachableShardHidesNoLimitOnPulls(t *testing.T) {
+	flows := []flow{newPrefixFlow(0, 1, 100)}
+	engine := newFleet(traffic.SketchKeyed, testEdge{region: "fra", flows: flows}, testEdge{region: "ams", flows: flows}).buildEngine(t, 1, 2)
+	for index, err := range []error{ErrNoQuorum, ErrPullLimited} {
+		engine.Shards[index] = &remoteShard{Shard: engine.Shards[index], beforeQuery: func() error { return err }}
+	}
+	if _, err := engine.Query(t.Context(), Request{Dimension: traffic.SrcPrefix}); !errors.Is(err, ErrPullLimited) {
+		t.Errorf("the error is %v, expected ErrPullLimited", err)
+	}
+}
