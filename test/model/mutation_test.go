@@ -81,14 +81,18 @@ var recoveryMutations = map[string][]testkit.Replacement{
 	"a confirmation leaves no blind span": {
 		{"catalog/recovery.go", "if !confirmation.IsNothingLost {", "if false {"},
 	},
-	"a further shard leaves no blind span": {
-		{"catalog/recovery.go", "len(regions) > 0 && firstEpoch < endEpoch {", "false {"},
-	},
 	"edges resend nothing": {
 		{"edge/uplink/refill.go", "switch receipt.Generation {", "switch last.GetGeneration() {"},
 	},
 	"nothing is fenced": {
 		{"catalog/fences.go", "return shard != FirstShard })", "return false })"},
+	},
+}
+
+// pendingJoinMutations each remove what TestLostPendingJoinMatchesModel tests.
+var pendingJoinMutations = map[string][]testkit.Replacement{
+	"a further shard leaves no blind span": {
+		{"catalog/recovery.go", "len(regions) > 0 && firstEpoch < endEpoch {", "false {"},
 	},
 }
 
@@ -146,6 +150,7 @@ var alertMutations = map[string][]testkit.Replacement{
 func TestMutations(t *testing.T) {
 	runMutations(t, "TestReadsMatchModel", mutations)
 	runMutations(t, "TestReadsMatchModel", recoveryMutations)
+	runMutations(t, "TestLostPendingJoinMatchesModel", pendingJoinMutations)
 	runMutations(t, "TestRosterMatchesModel", rosterMutations)
 	runMutations(t, "TestAlertsMatchModel", alertMutations)
 }

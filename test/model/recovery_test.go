@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/errortype"
@@ -347,4 +348,24 @@ func (w *world) finishRecovery() {
 		w.repeatLostChanges()
 		w.confirmRoster()
 	}
+}
+
+// TestLostPendingJoinMatchesModel restores a further shard that alone knew of a host. Only its blind span can
+// then mark that host's epochs. Few random seeds have this sequence.
+func TestLostPendingJoinMatchesModel(t *testing.T) {
+	runSeeds(t, []layout{twoShards}, func(w *world) {
+		w.checkState = w.checkReads
+		w.setUp()
+		time.Sleep(recoveryTime)
+		w.takeBackup(0)
+		w.takeBackup(1)
+		w.setIsolated(1, true)
+		h := w.addJoiningHost(pick(w.random, filter(regions, func(region string) bool { return w.findRegionShard(region, never) == 1 })...))
+		w.startJoiningHost(h)
+		h.endTraffic(false)
+		h.stopEdge()
+		w.recordStep("crash %s", h.Name)
+		w.restoreShard(w.backups[1])
+		w.healAll()
+	})
 }
