@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -70,6 +71,9 @@ func TestLeavingHostRepeatsALostJoin(t *testing.T) {
 		testkit.RequireNoError(t, h.stop(true))
 		h.expectRepeatedJoin()
 		h.expectRoster(1, 3)
+		if remaining, _ := filepath.Glob(filepath.Join(h.config.DataDirectory, "*.yaml")); len(remaining) > 0 {
+			t.Errorf("the leave has left %q", remaining)
+		}
 	})
 }
 
