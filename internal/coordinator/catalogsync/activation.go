@@ -25,11 +25,11 @@ import (
 
 // ActivateShards implements api.Admin.
 func (a *Admin) ActivateShards(ctx context.Context, request api.ActivationRequest, isDryRun bool) (api.Activation, error) {
-	surveyed, err := a.syncer.surveyCluster(ctx, request.PeerAddresses)
-	if err != nil {
-		return api.Activation{}, err
+	surveyed, plan, err := a.syncer.surveyAndPlan(ctx, request)
+	// A call to a copy that has just started fails until the next dial, and the activation would succeed without it.
+	if err == nil && isDryRun && len(plan.listLeaders()) < len(plan) && wait.Sleep(ctx, redialTimeout) {
+		surveyed, plan, err = a.syncer.surveyAndPlan(ctx, request)
 	}
-	plan, err := planActivation(surveyed, request.ShardCount)
 	if err != nil {
 		return api.Activation{}, err
 	}
@@ -49,6 +49,18 @@ func (a *Admin) ActivateShards(ctx context.Context, request api.ActivationReques
 	}
 	a.syncer.waitForPolls(ctx, plan, surveyed.members)
 	return activation, nil
+}
+
+// redialTimeout exceeds the longest backoff of a peer.Pool.
+const redialTimeout = time.Second
+
+func (s *Syncer) surveyAndPlan(ctx context.Context, request api.ActivationRequest) (survey, activationPlan, error) {
+	surveyed, err := s.surveyCluster(ctx, request.PeerAddresses)
+	if err != nil {
+		return surveyed, nil, err
+	}
+	plan, err := planActivation(surveyed, request.ShardCount)
+	return surveyed, plan, err
 }
 
 // pollWaitTimeout exceeds the delay with which a coordinator connects again to one that has just started.
