@@ -22,6 +22,10 @@ type edgeLoad peercall.EdgeLoad
 
 func (l edgeLoad) isUsable() bool { return l.Loads != [traffic.DirectionCount]coverage.Load{} }
 
+func (l edgeLoad) hasTraffic() bool {
+	return l.Loads[traffic.Ingress][coverage.PacketsIndex].Sum+l.Loads[traffic.Egress][coverage.PacketsIndex].Sum > 0
+}
+
 func describeLoad(epoch traffic.Epoch, whole *summary.Summary) edgeLoad {
 	load := edgeLoad{Epoch: epoch}
 	for direction := range traffic.Direction(traffic.DirectionCount) {
@@ -195,6 +199,8 @@ func (e *Estimates) readEarlierLoad(id traffic.EdgeID, epoch traffic.Epoch, know
 type lastLoads struct {
 	mutex  sync.RWMutex
 	byEdge map[traffic.EdgeID]edgeLoad
+	// beforeIdle has the last load with traffic of each edge whose newest has none.
+	beforeIdle map[traffic.EdgeID]edgeLoad
 	// prunedCount is the size of byEdge after the last pruning.
 	prunedCount int
 }
@@ -206,11 +212,23 @@ func (l *lastLoads) record(id traffic.EdgeID, load edgeLoad) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.byEdge == nil {
-		l.byEdge = map[traffic.EdgeID]edgeLoad{}
+		l.byEdge, l.beforeIdle = map[traffic.EdgeID]edgeLoad{}, map[traffic.EdgeID]edgeLoad{}
 	}
-	if load.Epoch >= l.byEdge[id].Epoch {
-		l.byEdge[id] = load
+	previous := l.byEdge[id]
+	if load.Epoch < previous.Epoch {
+		return
 	}
+	if l.byEdge[id] = load; load.hasTraffic() {
+		delete(l.beforeIdle, id)
+	} else if previous.hasTraffic() {
+		l.beforeIdle[id] = previous
+	}
+}
+
+func (l *lastLoads) findBeforeIdle(id traffic.EdgeID) edgeLoad {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.beforeIdle[id]
 }
 
 func (l *lastLoads) find(id traffic.EdgeID) edgeLoad {
@@ -224,10 +242,12 @@ func (l *lastLoads) prune(state *store.State) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.byEdge) > 2*l.prunedCount {
-		maps.DeleteFunc(l.byEdge, func(id traffic.EdgeID, _ edgeLoad) bool {
+		hasEnded := func(id traffic.EdgeID, _ edgeLoad) bool {
 			edge := state.Catalog.Edge(id)
 			return edge == nil || edge.EndEpoch <= state.Cutoff
-		})
+		}
+		maps.DeleteFunc(l.byEdge, hasEnded)
+		maps.DeleteFunc(l.beforeIdle, hasEnded)
 		l.prunedCount = len(l.byEdge)
 	}
 }

@@ -43,13 +43,17 @@ func (e *Estimates) EstimateUnknownLoads(ctx context.Context, counted *coverage.
 	counted.EstimateUnknownLoads(e.FindLastLoad, direction)
 }
 
-// ApplyRecordedLoads gives the missing edges of counted that have no load the one with which history has recorded their gap in epoch.
-func (e *Estimates) ApplyRecordedLoads(counted *coverage.Counted, epoch traffic.Epoch, direction traffic.Direction) {
+// ApplyRecordedLoads gives the missing edges of counted that have no load the one with which history has recorded their gap in the
+// last of epochs. An edge whose traffic has ended since the first gets its last load with traffic, where EstimateUnknownLoads would give 0.
+func (e *Estimates) ApplyRecordedLoads(counted *coverage.Counted, epochs history.Range, direction traffic.Direction) {
 	if len(counted.ListUnknownLoads()) == 0 {
 		return
 	}
-	recorded := e.readRecordedLoads(epoch)
+	recorded := e.readRecordedLoads(epochs.Last)
 	counted.EstimateUnknownLoads(func(id traffic.EdgeID, direction traffic.Direction) coverage.Load {
+		if busy := e.lastLoads.findBeforeIdle(id); busy.Epoch >= epochs.First {
+			return recorded[id].Loads[direction].Complete(busy.Loads[direction])
+		}
 		return recorded[id].Loads[direction]
 	}, direction)
 }

@@ -164,12 +164,13 @@ func (r *Router) buildRowSeries(ctx context.Context, request api.SeriesRequest) 
 
 // queryOwnRows answers a request that has Rows.
 func (r *Router) queryOwnRows(ctx context.Context, state *store.State, request *query.ShardRequest) (*query.ShardReply, error) {
-	roster := r.epochs.LoadRangeRoster(state.Catalog, r.shard, history.NewRange(request.Epoch, request.EpochCount))
+	epochs := history.NewRange(request.Epoch, request.EpochCount)
+	roster := r.epochs.LoadRangeRoster(state.Catalog, r.shard, epochs)
 	reply, err := r.rows.Query(ctx, state, roster, request)
 	r.replica.ReportReadError(err)
 	if err == nil {
 		// An outage can have begun long before the range, so that no rows near it have the edge's load.
-		r.epochs.ApplyRecordedLoads(&reply.Coverage, request.Epoch, request.Direction)
+		r.epochs.ApplyRecordedLoads(&reply.Coverage, epochs, request.Direction)
 	}
 	return reply, err
 }
