@@ -149,6 +149,8 @@ type edge struct {
 	instanceID uint64
 	// edgeID is that of Credential, until the host joins again after a removal.
 	edgeID atomic.Uint32
+	// mayHaveLostAmendments makes sendAmendments repeat them at once.
+	mayHaveLostAmendments atomic.Bool
 
 	// controllerMutex protects the inputs' controllers, which the uplink's goroutines give plans to.
 	controllerMutex sync.Mutex
@@ -239,6 +241,9 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	defer stopRejoining()
 	e.waitForConfiguration(ctx)
 	e.runEpochs(ctx)
+	if e.Amender != nil {
+		e.sendLastAmendments(workerContext)
+	}
 	if e.lastEpoch != nil {
 		// Both use the files that finishLeave writes.
 		background.Wait()
@@ -272,7 +277,7 @@ func (e *edge) openDelivery(onPull func(*querypb.PullRequest, func(*querypb.Pull
 		Spool:             e.spool,
 		OnPlan:            e.applyPlan,
 		OnListUpdate:      e.applyListUpdate,
-		OnConfiguration:   e.schemas.replace,
+		OnConfiguration:   e.applyConfiguration,
 		OnStandingQueries: e.configureDetectors,
 		OnRowPlans:        e.rows.AddPlans,
 		OnRefusal:         e.recordLoss,

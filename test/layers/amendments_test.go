@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/sampleexport"
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -79,5 +81,63 @@ func TestAmendedEpochsBecomePartial(t *testing.T) {
 		f.amender.spans.Store(&traffic.EpochSpans{{First: epoch, End: epoch + 2}})
 		time.Sleep(3 * time.Second)
 		assertAnswers(true)
+	})
+}
+
+// amendEpoch has the router amend an epoch that is complete.
+func (f *flowFleet) amendEpoch(epoch traffic.Epoch) {
+	f.t.Helper()
+	if answer := f.query(query.Request{Layer: flows, Dimension: traffic.DstPort, Epoch: &epoch}); answer.Partial {
+		f.t.Fatalf("epoch %d has the coverage %+v, expected a complete one", epoch, answer.Coverage)
+	}
+	f.amender.spans.Store(new(f.amender.ListAmendments().Add(traffic.EpochSpan{First: epoch, End: epoch + 1})))
+	time.Sleep(3 * time.Second)
+}
+
+func (f *flowFleet) assertAmended(epoch traffic.Epoch) {
+	f.t.Helper()
+	coverage := f.query(query.Request{Layer: flows, Dimension: traffic.DstPort, Epoch: &epoch}).Coverage
+	if len(coverage.Degraded) != 1 || coverage.Degraded[0].Reason != traffic.ReasonLateEvidence {
+		f.t.Errorf("epoch %d has the coverage %+v, expected late_evidence", epoch, coverage)
+	}
+}
+
+// The amended epoch precedes the backups, so the recovery does not mark it.
+func TestAmendmentOutlastsARestore(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		epoch := traffic.EpochAt(time.Now())
+		time.Sleep(2 * time.Minute)
+		var backups []testcluster.Backup
+		for _, nodes := range f.Shards {
+			backup, err := nodes[0].TakeBackup()
+			testkit.RequireNoError(t, err)
+			backups = append(backups, backup)
+		}
+		f.amendEpoch(epoch)
+		f.assertAmended(epoch)
+		for _, backup := range backups {
+			testkit.RequireNoError(t, f.RestoreShard(backup))
+		}
+		for shard := range f.Shards {
+			f.StartShard(shard)
+		}
+		testkit.WaitUntil(t, func() error { return f.Activate(len(f.Shards)) })
+		time.Sleep(30 * time.Second)
+		_, err := f.Admin().ConfirmRosterWithOptions(t.Context(), api.ConfirmationOptions{})
+		testkit.RequireNoError(t, err)
+		f.assertAmended(epoch)
+	})
+}
+
+// The second amendment awaits the end of the interval that follows the first.
+func TestStoppedEdgeSendsItsLastAmendment(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		epoch := traffic.EpochAt(time.Now())
+		time.Sleep(time.Minute)
+		f.amendEpoch(epoch)
+		f.amendEpoch(epoch + 2)
+		f.hosts["router"].Stop()
+		time.Sleep(time.Second)
+		f.assertAmended(epoch + 2)
 	})
 }

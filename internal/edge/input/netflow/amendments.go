@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// amendmentLifetime is that of a spool, and so covers a recovery from which the edge can refill.
-	amendmentLifetime = traffic.Epoch(24 * time.Hour / traffic.EpochDuration)
+	// amendmentLifetime is the longest retention of history. A restored backup can have epochs whose amendments it lacks.
+	amendmentLifetime = 397 * traffic.EpochsPerDay
 	// maxChangeDelay is the longest that an exporter may take to announce a new rate or template.
 	maxChangeDelay = announcementLifetime
 )
@@ -48,7 +48,8 @@ func (r *Receiver) amendGaps(e *exporter, epoch traffic.Epoch) {
 			if g := &d.sequence.gaps[index]; !g.isAmended && g.startTime.Before(epoch.End()) {
 				// Any other domain has lost no traffic.
 				if g.isAmended = true; d.IsExpected {
-					r.amendments.add(g.startTime, epoch)
+					// Later epochs are marked as silent. Without this limit, a step of the edge's clock would amend all the time that it skips.
+					r.amendments.add(g.startTime, min(epoch, traffic.EpochAt(g.startTime.Add(r.findSilenceTimeout(e)))+1))
 				}
 			}
 		}

@@ -3,6 +3,7 @@ package netflow
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -34,7 +35,8 @@ func TestGapOfAQuietDomainAmendsTheEpochsSinceItsPreviousDatagram(t *testing.T) 
 	b.assertAmendments(1, 3)
 
 	testkit.RequireNoError(t, b.receiver.SaveStateWithin(1<<62))
-	b = startBench(t, config, firstEpoch+amendmentLifetime)
+	// A backup from before the amendment can be restored for as long as history has its epochs.
+	b = startBench(t, config, firstEpoch+397*traffic.EpochsPerDay)
 	b.finishEpoch()
 	b.assertAmendments(1, 3)
 	for range 3 {
@@ -53,6 +55,44 @@ func TestGapThatIsKnownAtTheSealNeedsNoAmendment(t *testing.T) {
 	b.assertEpoch("sequence_gap", 0)
 	b.assertEpoch("sequence_gap", 0)
 	b.assertAmendments(0, 0)
+}
+
+// An epoch has more than maxGapCount gaps, and the next epoch's first ones precede its seal.
+func TestSteadyLossOfABusyDomainNeedsNoAmendmentAndDoesNotAccumulate(t *testing.T) {
+	b, cards := newBench(t, packets), lineCards{}
+	sendUntil := func(b *bench, end time.Time) {
+		for ; b.now.Before(end); b.now = b.now.Add(10 * time.Millisecond) {
+			cards.buildDatagram(1) // It is lost.
+			b.send(cards.buildDatagram(1), cards.buildDatagram(1))
+		}
+	}
+	b.now = firstEpoch.Start()
+	var losses []uint64
+	for epoch := firstEpoch; epoch < firstEpoch+10; epoch++ {
+		next := startBench(t, b.receiver.config, epoch+1)
+		sendUntil(b, epoch.End())
+		next.receiver, next.now = b.receiver, epoch.End()
+		sendUntil(next, epoch.End().Add(time.Second))
+		losses = append(losses, b.finishEpoch().LostPackets)
+		b = next
+	}
+	// Each epoch has lost 1,000 samples of 100 packets.
+	if slices.Min(losses) < 100_000 || slices.Max(losses) > 120_000 {
+		t.Errorf("the epochs have lost %v packets, expected bounds of 100,000", losses)
+	}
+	b.assertAmendments(0, 0)
+}
+
+// The datagrams that follow the step have no epoch, so they leave a gap that appears to last 30 days.
+func TestGapAcrossAClockStepAmendsOnlyTheSilenceTimeout(t *testing.T) {
+	b, cards := newBench(t, flows), lineCards{}
+	b.send(cards.buildDatagram(1))
+	b.assertEpoch("complete", 1)
+	b.startEpoch(firstEpoch + 30*traffic.EpochsPerDay)
+	cards.buildDatagram(1)
+	b.send(cards.buildDatagram(1))
+	b.assertEpoch("sequence_gap", 0)
+	b.assertAmendments(0, 13)
 }
 
 func TestLateChangeAmendsEarlierEpochs(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// maxGapCount limits the gaps that a late datagram can fill. Further ones merge into the oldest.
+// maxGapCount limits the gaps that a late datagram can fill. Beyond it, two old ones merge.
 const maxGapCount = 32
 
 // A numbering is a way to number IPFIX messages: a combination of the bits below. 0 is that of RFC 7011, section 3.1.
@@ -183,11 +183,24 @@ func (t *sequenceTracker) addGap(added gap) {
 		added.startTime = added.endTime // The edge's clock has stepped back.
 	}
 	if len(t.gaps) == maxGapCount {
-		t.gaps[1].start, t.gaps[1].startTime = t.gaps[0].start, t.gaps[0].startTime
-		t.gaps[1].missingCount, t.gaps[1].isProvisional = t.gaps[0].missingCount+t.gaps[1].missingCount, false
-		t.gaps = slices.Delete(t.gaps, 0, 1)
+		index := t.findMergeableGap()
+		earlier, later := &t.gaps[index], &t.gaps[index+1]
+		later.start, later.startTime = earlier.start, earlier.startTime
+		later.missingCount, later.isProvisional = earlier.missingCount+later.missingCount, false
+		t.gaps = slices.Delete(t.gaps, index, index+1)
 	}
 	t.gaps = append(t.gaps, added)
+}
+
+// findMergeableGap returns the index of the oldest gap that is within one epoch together with the next, or else 0.
+// Under steady loss, a gap that merged across epochs would never end, and would add its loss to every later epoch.
+func (t *sequenceTracker) findMergeableGap() int {
+	for index, next := range t.gaps[1:] {
+		if traffic.EpochAt(t.gaps[index].startTime) == traffic.EpochAt(next.endTime) {
+			return index
+		}
+	}
+	return 0
 }
 
 // fillGap reports whether a late datagram's numbers were unused.
