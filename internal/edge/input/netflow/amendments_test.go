@@ -98,17 +98,20 @@ func TestGapAcrossAClockStepAmendsOnlyTheSilenceTimeout(t *testing.T) {
 func TestLateChangeAmendsEarlierEpochs(t *testing.T) {
 	record := newFlow(443, 100, newField(48, 1, 2))
 	announceRate := func(rate uint64) []byte { return buildOptions(300, newField(48, 1, 2), newField(34, 4, rate)) }
+	announceOtherSampler := buildOptions(300, newField(48, 1, 1), newField(34, 4, 10))
 	for name, test := range map[string]struct {
 		// announcementDomain, unless 0, announces the rate 10 in the second epoch. The records are in domain 1.
 		announcementDomain uint32
 		evidence           []byte
 		expectedFirst      traffic.Epoch
 	}{
-		"rate":          {1, announceRate(40), 1},
-		"the same rate": {1, announceRate(10), 4},
-		"borrowed rate": {7, announceRate(40), 2},
-		"default rate":  {0, announceRate(40), 2},
-		"template":      {1, swapCounters(record).BuildTemplateSet(10, 256, 0), 1},
+		"rate":                                  {1, announceRate(40), 1},
+		"the same rate":                         {1, announceRate(10), 4},
+		"borrowed rate":                         {7, announceRate(40), 2},
+		"default rate":                          {0, announceRate(40), 2},
+		"default rate that another sampler has": {0, append(announceOtherSampler, announceRate(40)...), 2},
+		"rate in a new options template":        {1, buildOptions(301, newField(48, 1, 2), newField(34, 4, 40)), 1},
+		"template":                              {1, swapCounters(record).BuildTemplateSet(10, 256, 0), 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, sequences := newBench(t, modify(flows, func(c *ExporterConfig) { c.DefaultRate = 10 })), map[uint32]uint32{}
@@ -129,4 +132,14 @@ func TestLateChangeAmendsEarlierEpochs(t *testing.T) {
 			b.assertAmendments(test.expectedFirst, 4)
 		})
 	}
+}
+
+func TestNewSamplerAmendsNothingAnHourAfterTheLastGuess(t *testing.T) {
+	b := newBench(t, modify(flows, func(c *ExporterConfig) { c.DefaultRate = 10 }))
+	b.send(buildDatagram(10, 0, buildSets(10, 256, 0, newFlow(443, 1, newField(48, 1, 1))), buildOptions(300, newField(48, 1, 1), newField(34, 4, 10))))
+	b.assertEpoch("complete", 10)
+	b.startEpoch(firstEpoch + 361)
+	b.send(buildDatagram(10, 2, buildOptions(300, newField(48, 1, 2), newField(34, 4, 40))))
+	b.assertEpoch("complete", 0)
+	b.assertAmendments(0, 0)
 }

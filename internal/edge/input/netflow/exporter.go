@@ -42,7 +42,7 @@ type exporter struct {
 
 	domains map[domainID]*domain
 	rates   rateTable
-	// assumed has been counted at config.DefaultRate since the last new announcement.
+	// assumed has been counted at config.DefaultRate since the last new announcement of another rate.
 	assumed guessedCounters
 	// interfaceNames is indexed by ifIndex, and recentNames by its remainder.
 	recentNames    [64]interfaceName

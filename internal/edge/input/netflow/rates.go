@@ -79,8 +79,12 @@ func (m *messageReader) doubtBorrowedRates(scope rateScope, rate uint32) {
 		if a.Scope.Domain != scope.Domain {
 			borrowed = &a.borrowedByOthers
 		}
-		if a.Rate != rate && (a.Scope.Domain == scope.Domain || a.Scope.Sampler == scope.Sampler) {
+		if a.Scope.Domain == scope.Domain || a.Scope.Sampler == scope.Sampler {
 			m.doubtGuess(borrowed, a.Rate, rate)
+		}
+		// Another options template may have replaced that of a.
+		if a.Scope == scope && a.Rate != rate && a.unconfirmed.packetCount > 0 {
+			m.amendSince(a.Time)
 		}
 	}
 }
@@ -88,21 +92,27 @@ func (m *messageReader) doubtBorrowedRates(scope rateScope, rate uint32) {
 // counters are packets and their bytes, before scaling.
 type counters struct{ packetCount, byteCount uint64 }
 
-// guessedCounters have been counted since firstTime at a rate that was not announced for them.
+// guessedCounters have been counted from firstTime to lastTime at a rate that was not announced for them.
 type guessedCounters struct {
 	counters
-	firstTime time.Time
+	firstTime, lastTime time.Time
 }
 
 func (g *guessedCounters) add(counted counters, now time.Time) {
 	if g.counters.add(counted); g.firstTime.IsZero() {
 		g.firstTime = now
 	}
+	g.lastTime = now
 }
 
-// doubtGuess accounts for the announcement of announcedRate, which may apply to what was counted at guessedRate. It resets guessed.
+// doubtGuess accounts for the announcement of announcedRate, which may apply to what was counted at guessedRate.
+// An equal rate does not reset guessed, since it may be that of another sampler.
 func (m *messageReader) doubtGuess(guessed *guessedCounters, guessedRate, announcedRate uint32) {
-	if m.addRateDoubt(guessed.counters, guessedRate, announcedRate); guessed.packetCount > 0 && guessedRate != announcedRate {
+	if guessedRate == announcedRate {
+		return
+	}
+	if guessed.packetCount > 0 && m.now.Sub(guessed.lastTime) <= maxChangeDelay {
+		m.addRateDoubt(guessed.counters, guessedRate, announcedRate)
 		m.amendSince(guessed.firstTime)
 	}
 	*guessed = guessedCounters{}
