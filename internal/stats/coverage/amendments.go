@@ -2,7 +2,6 @@ package coverage
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -10,7 +9,7 @@ import (
 
 // appendAmendedGaps returns degraded with each edge of shards that has amended an epoch of f. shards have their Counted.
 func (f *Facts) appendAmendedGaps(degraded []Gap, shards []Shard, isRange bool) []Gap {
-	for _, id := range slices.Sorted(maps.Keys(f.Catalog.Amendments)) {
+	for _, id := range f.listAmendedIDs(shards) {
 		epochCount := f.Catalog.Amendments[id].CountEpochs(traffic.EpochSpan{First: f.First, End: f.Last + 1})
 		// In a range, an edge that is missing from some epochs is counted in the others.
 		shardIndex := slices.IndexFunc(shards, func(shard Shard) bool {
@@ -36,4 +35,26 @@ func (f *Facts) appendAmendedGaps(degraded []Gap, shards []Shard, isRange bool) 
 		degraded[index].EpochCount = epochCount
 	}
 	return degraded
+}
+
+// listAmendedIDs returns the edges of shards that have any amendment, in ascending order.
+// It scans the smaller of the two sets, since one query can call it for each region and step.
+func (f *Facts) listAmendedIDs(shards []Shard) (ids []traffic.EdgeID) {
+	for _, shard := range shards {
+		if edges := shard.Expected.Edges; len(edges) < len(f.Catalog.Amendments) {
+			for index := range edges {
+				if f.Catalog.Amendments[edges[index].ID] != nil {
+					ids = append(ids, edges[index].ID)
+				}
+			}
+			continue
+		}
+		for id := range f.Catalog.Amendments {
+			if shard.Expected.IDs.Contains(uint32(id)) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
