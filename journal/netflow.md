@@ -68,9 +68,25 @@ The rest has two parts. Until a quiet domain's next datagram, or the next option
 | An uncertain span of the catalog, as after a recovery | It marks whole regions as `roster_unconfirmed`, and names neither the edge nor the cause. |
 | **Amendments:** the catalog has a set of epochs for each edge | Chosen. `coverage.Decide` adds them to every answer, whatever its source, so no stored table changes. |
 
-The edge stores its amendments for a day, sends a change at most every 30 s, and repeats them every 10 minutes in case a recovery has lost them. The catalog keeps 256 spans for an edge, and beyond that joins the closest, which only marks more. A gap that is known at the seal needs none, so a busy domain on a lossy link causes no change of the catalog.
+The edge stores its amendments as long as history can last, sends a change at most every 30 s and when it stops, and repeats them whenever a leader sends its configuration. The catalog keeps 256 spans for an edge, and beyond that joins the closest, which only marks more. A gap that is known at the seal needs none, so a busy domain on a lossy link causes no change of the catalog.
 
 A change reaches back at most an hour, the lifetime of an announcement. Without that limit, a router with `default_rate: 1` on which sampling is switched on would make its whole past partial for good. The epoch of the evidence still takes the whole correction of the bounds. sFlow has no amendments for what only its counter samples reveal.
+
+### What an independent test found
+
+| Trigger | Before | Now |
+| --- | --- | --- |
+| A restore of a backup that has an epoch, and lacks its amendment | The recovery marks only the time after the backup. The epoch lost its mark until the edge's next repetition, up to 10 minutes later, and for good if the amendment was a day old. | On real processes, the mark returned 1 s after the activation. |
+| The edge stops within 30 s of its previous amendment | The next one waited for a restart. | It is sent at the stop. |
+| More than 32 gaps in 30 s | The oldest gap absorbed each further one, and so never ended. With 2% of 500 datagrams/s lost, 14 of 15 epochs had `late_evidence` in place of a bound. Each epoch's bound also had all earlier loss: ten times its own after ten epochs. | Gaps merge only within an epoch. |
+| The edge's clock steps ahead, as after a boot | The gap across the step amended all that it skipped, which nothing can undo. | A gap amends at most `silence_timeout`. Later epochs are marked as silent. |
+| Two samplers are announced, of which the first has the guessed rate | The first reset the guess, so the records of the second stayed complete and wrong. | Only another rate resets it, or an hour without a guess. |
+| A new options template has a sampler's new rate | Later epochs were missing, and earlier ones complete. | They are amended. |
+| 300 or 3,000 amended edges in another layer | `coverage.Decide` took 41 or 460 µs for one edge, in each region and step. | 2 to 3 µs, as without any. These are single runs on a loaded machine. |
+
+The mark arrived through a relay, across a leader change, after a rolling upgrade from 94e35a2e, and 5 s after shard 0 had returned. Until then the epoch is unmarked, although the edge's own shard has seen the call. Storing it there would narrow that limit, and not end it, since the edge can be cut off too.
+
+A quiet domain on a lossy link still changes the catalog, at most 2,880 times a day for each edge. Compaction deletes those changes as it does joins.
 
 ## Faults that a review of the decoder found
 

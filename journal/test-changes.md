@@ -98,10 +98,12 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | `SketchmonBackupOld` fires for a shard without `backups` if another has it | Stricter: the manual promises it, the earlier cases remain, and a cluster without any backups must stay silent. The rules pass `promtool test rules`. |
 | The model lets `changes` omit a key within `max_omitted_difference` if a period came from rows unasked | Looser, by a bound that the answer states. |
 | The model dates a repeated enrollment from an earlier open blind span, and opens one from the start for a forced shard that never had a host | Looser only in allowing more epochs to be marked. The second follows the code's rule, which the manual does not state. |
-| The model excuses rows from before a move if their host left while a shard was cut off | **Weaker,** and removed. The system was at fault. |
-| The fault checker records a change whose calls all failed only if the first shard has it | **Awaits a second reader.** Its author's view: giving up is still a violation, and a call that succeeds is recorded as before. Only a run that has already failed loses the false reports that followed. An update or a map without a reply gets every date that it can have. A failed enrollment or join is still recorded as made. No run has reached the new branches. |
-| The scenario `known-bug-future-summary-blocks-moves` became `fences/future-summary-*`, and `limit-empty-refuses-...` became `empty-shard-that-no-backup-has` | **Awaits a second reader.** Both now expect success. The first steps the edge's clock, instead of starting it wrong. |
-| The script's `crash-leader` stops after one coordinator | **Awaits a second reader.** It also crashed each successor that was elected meanwhile. Its one scenario has the same output. |
+| The model excuses rows from before a move if their host left while a shard was cut off | **Weaker,** and removed. The system was at fault. A second reader found nothing left of the exemption. |
+| The fault checker records a change whose calls all failed only if the first shard has it | As strict. Each new branch follows a violation, which fails the run, and a call that succeeds is recorded as before. `findLatestDate` gives a removal its earlier limit, since the clock step is a whole number of epochs. No run has reached the new branches. |
+| The scenario `known-bug-future-summary-blocks-moves` became `fences/future-summary-*`, and `limit-empty-refuses-...` became `empty-shard-that-no-backup-has` | Stricter in what they expect: success, and exact answers. **Weaker** in one trigger: no scenario had an edge whose clock is wrong from its start. `future-summary-of-an-edge-that-stays-ahead` has the earlier steps again, and passes. The second scenario keeps its steps and its refusal, apart from having three members. |
+| The script's `crash-leader` stops after one coordinator | As strict for its one scenario, which asserts complete and bundled answers under a new leader. The further crashes were accidental. |
+| `TestLeaderThatEdgesCannotReachGivesWay` lets a virtual clock run, where it stepped one epoch every 2 s | Stricter in time: the leader must give way within 6 epochs, not 30. **Weaker** in its workload: the streams sent every 50 ms, and now send once an epoch again. With the transfer disabled, it fails. |
+| The test of an amendment's lifetime starts after 397 days, not one | Follows a fix; it checks the same two sides of the limit. Not checked by anyone else yet. |
 
 ## `test/finds`
 
@@ -111,6 +113,7 @@ Its scripts were deleted, ported or rewritten on one harness. [That file](proces
 
 | Change | Strictness |
 | --- | --- |
-| Two cases of `TestRealExporterReachesCluster` that lose datagrams and expect `counted_loss` declare `fixed_templates`. A new case has the same loss without it, and expects `template_unconfirmed`. | The loss, the timing and the check of the bounds are the same. Not checked by anyone else yet. |
-| Two unit tests expect `template_unconfirmed` after a gap and after a restart of the edge, where they expected a complete epoch. | Follows the fix; the counts are unchanged. |
-| Four tests of gaps also expect the epochs of each reason, and two lines of a table no longer say `first cause`. | Stricter. |
+| Two cases of `TestRealExporterReachesCluster` that lose datagrams and expect `counted_loss` declare `fixed_templates`. A new case has the same loss without it, and expects `template_unconfirmed`. | As strict: the loss, the timing and the check of the bounds are the same. The flows keep a case under the defaults. Sampled packets have none on real processes, and share that code. |
+| Two unit tests expect `template_unconfirmed` after a gap and after a restart of the edge, where they expected a complete epoch. | As strict: the counts are unchanged. The test of a restart still ends in a complete epoch, and `TestTemplateIsUnconfirmedFromALossUntilItsRefresh` does after a gap. |
+| Four tests of gaps also expect the epochs of each reason, and two lines of a table no longer say `first cause`. | Stricter: the reason and the total are still compared, and the round trip of a reply no longer clears any field. |
+| Two `TestKnownBug` tests of NetFlow became tests of amendments | Stricter: the same loss and change of rate, with the amended epochs besides. |

@@ -129,10 +129,15 @@ func TestLeaderThatEdgesCannotReachGivesWay(t *testing.T) {
 		}
 		// Transfers happen 4 s into an epoch, and polls once in each epoch, so the clock runs.
 		startTime, startNano := time.Now(), c.unixNano.Load()
+		var sentEpoch traffic.Epoch
 		testkit.WaitUntil(t, func() error {
 			c.unixNano.Store(startNano + int64(time.Since(startTime)))
-			for _, stream := range streams {
-				testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{}))
+			// An edge may send only once in each epoch.
+			if epoch := traffic.EpochAt(time.Unix(0, c.unixNano.Load())); epoch != sentEpoch {
+				sentEpoch = epoch
+				for _, stream := range streams {
+					testkit.RequireNoError(t, stream.Send(&ingestpb.EdgeMessage{}))
+				}
 			}
 			if c.findLeader(0) == leader {
 				return errors.New("the leader has not changed")

@@ -131,7 +131,7 @@ func TestAmendmentOutlastsARestore(t *testing.T) {
 
 // The second amendment awaits the end of the interval that follows the first.
 func TestStoppedEdgeSendsItsLastAmendment(t *testing.T) {
-	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
 		epoch := traffic.EpochAt(time.Now())
 		time.Sleep(time.Minute)
 		f.amendEpoch(epoch)
