@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
 // See journal/bugs/restore-leaves-alert-firing.md.
@@ -64,6 +65,27 @@ func TestRestoreResolvesNoFloodThatGoesOnAndNoAlertOfAnotherSender(t *testing.T)
 			if received.Annotations["resolution"] != "" {
 				t.Errorf("Alertmanager has received the resolution %v", received)
 			}
+		}
+	})
+}
+
+// The backup has a firing alert, which the live cluster clears before the drill starts.
+func TestRestoreDrillSendsNoAlertOfItsBackup(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1")
+		f.setRules(newRule("Fleet", "", ""))
+		f.scheduleFlood("fra-1", 6)
+		time.Sleep(30 * time.Second)
+		backup := f.takeBackup(0)
+		time.Sleep(3 * time.Minute)
+		f.expectFirings("Fleet 443 cleared")
+		f.StopShard(0) // It would repeat the resolution.
+		startTime := time.Now()
+		_, err := f.StartDrill(backup)
+		testkit.RequireNoError(t, err)
+		time.Sleep(3 * time.Minute)
+		if _, last := f.listFirings(); len(last) != 1 || last[0].receivedAt.After(startTime) {
+			t.Errorf("the last posts are %+v, expected none after the drill's start at %s", last, startTime)
 		}
 	})
 }
