@@ -110,7 +110,7 @@ def follower_repairs_truncated_blob_files(cluster):
 
 
 @case()
-def follower_repairs_the_corrupt_footer_of_a_blob_file(cluster):
+def follower_repairs_blob_files_with_corrupt_footers(cluster):
     cluster.start()
     # At this rate, history's tables are stored in blob files.
     cluster.start_exporter("e1", samples_per_second=50)
@@ -118,7 +118,9 @@ def follower_repairs_the_corrupt_footer_of_a_blob_file(cluster):
     epoch = get_epoch() + 2
     sleep_until(epoch + 1, 9)
     name = cluster.find_follower()
-    invert_bytes(max(cluster.get_data_directory(name).glob("current/state/*.blob")), 30, 4)
+    # Which file has the epoch's tables depends on the epoch's position in its minute.
+    for path in cluster.get_data_directory(name).glob("current/state/*.blob"):
+        invert_bytes(path, 30, 4)
     sleep_until(epoch + 3, 5)
     expect_repair(cluster, name, epoch, ["fra"])
 
