@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // A short retention puts an epoch out of reach after a minute, instead of after 30.
@@ -188,5 +191,41 @@ func TestAuditLogNamesWhoSetsTheRulesOnAnyCoordinator(t *testing.T) {
 		if count != len(config.Rules) {
 			t.Errorf("the audit log has %d changes of the rules, expected %d", count, len(config.Rules))
 		}
+	})
+}
+
+// The rules Ams and Labeled fail in every epoch of the outage, which outlasts the retention.
+func TestCutOffShardGivesNoErrorToTheRulesOfAnotherShard(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, twoShards, "fra-1", "ams-1")
+		labeled := newRule("Labeled", "", "")
+		labeled.MatchLabels = traffic.LabelFilter{"country": "nl"}
+		_, err := f.Admin().SetLabels(t.Context(), []api.LabelSet{{LabelTarget: catalog.LabelTarget{Region: "ams"}, Labels: traffic.Labels{"country": "nl"}}})
+		testkit.RequireNoError(t, err)
+		f.setRules(newRule("Fleet", "", ""), newRule("Fra", "fra", ""), newRule("Ams", "ams", ""), labeled)
+		f.SetShardIsolated(1, true)
+		time.Sleep(4 * time.Minute)
+		evaluations := f.readState().Evaluations
+		if evaluations["Fleet"].Error+evaluations["Fra"].Error != "" || !strings.Contains(evaluations["Ams"].Error, "shard 1") {
+			t.Errorf("the evaluations are %+v, expected no error for Fleet and Fra, and one that names shard 1 for Ams", evaluations)
+		}
+		f.SetShardIsolated(1, false)
+		time.Sleep(2 * time.Minute)
+		f.expectLateErrors("Fleet", "Ams", "Labeled")
+	})
+}
+
+// Shard 1 is stopped, so it notifies of nothing itself, and its edge spools.
+func TestRuleOfAnAbsentShardEvaluatesTheEpochsThatOtherRulesHaveFinished(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{ShardCount: 2}, "fra-1", "ams-1")
+		f.setRules(newRule("Fra", "fra", ""), newRule("Ams", "ams", ""))
+		f.StopShard(1)
+		f.scheduleFlood("ams-1", 1)
+		time.Sleep(2 * time.Minute)
+		f.StartShard(1)
+		time.Sleep(time.Minute)
+		f.expectFirings("Ams 443 late")
+		f.expectLateErrors()
 	})
 }

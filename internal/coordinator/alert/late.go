@@ -164,7 +164,11 @@ func (s *storedState) evaluateNextLate(ctx context.Context, evaluators []evaluat
 	for _, e := range evaluators {
 		if first := s.Evaluations[e.rule.Name].FirstEpoch; first != 0 && first <= revised {
 			revision, err := e.evaluateLateEpoch(ctx, revised, isRevised, isLastPull, now)
-			evaluated, errs = min(evaluated, revision), errors.Join(errs, err)
+			// A rule whose edges are all on absent shards must not keep the listed revisions unevaluated, since their
+			// minute would become due and give the other rules an error. The return of such a shard revises the epoch.
+			if !errors.Is(err, query.ErrUnavailable) || !e.source.hasEdgesOnlyOutside(listed, revised) {
+				evaluated, errs = min(evaluated, revision), errors.Join(errs, err)
+			}
 		}
 	}
 	isPending := errors.Is(errs, errPullPending)

@@ -55,6 +55,8 @@ type source interface {
 	findLabelEpoch() traffic.Epoch
 	// mayContainEdges reports whether the scope may have had one of the edges of shard in epoch. No edges stand for all of them.
 	mayContainEdges(shard int, edges []uint32, epoch traffic.Epoch) bool
+	// hasEdgesOnlyOutside reports whether the scope, under the present labels, had edges in epoch, and none on one of shards.
+	hasEdgesOnlyOutside(shards ShardRevisions, epoch traffic.Epoch) bool
 	// checkReports returns why a flood could pass although the answers are right.
 	checkReports() error
 }

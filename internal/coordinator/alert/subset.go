@@ -3,6 +3,7 @@ package alert
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -51,6 +52,22 @@ func (q ruleQuerier) findLabelEpoch() (epoch traffic.Epoch) {
 		epoch = max(epoch, q.manager.Cluster.ReadCatalog().FindLabelEpoch(name))
 	}
 	return epoch
+}
+
+func (q ruleQuerier) hasEdgesOnlyOutside(shards ShardRevisions, epoch traffic.Epoch) (hasEdges bool) {
+	current, request := q.manager.Cluster.ReadCatalog(), q.rule.newRequest(nil)
+	selector := aggregate.NewSelector(request.Subset())
+	current.VisitLabels(selector.SetLabels)
+	isInScope := func(edge traffic.Edge) bool { return q.rule.containsEdge(edge) && selector.SelectsEdge(&edge) }
+	for _, shard := range current.ShardNumbers() {
+		if current.Shard(shard).Layer.Name == q.rule.Layer && slices.ContainsFunc(current.ListEdges(shard, epoch), isInScope) {
+			if _, isListed := shards[shard]; isListed {
+				return false
+			}
+			hasEdges = true
+		}
+	}
+	return hasEdges
 }
 
 // copySubset gives pushed, which counts only for its coverage or its total, the subset of request.
