@@ -8,21 +8,22 @@
 
 | Option | Outcome |
 | --- | --- |
-| Run every case in CI | Rejected: half of them took 20 minutes, 22 at a time, and the [baseline](#the-old-scripts-on-the-current-product) shows that many check outdated behavior or nothing. |
+| Run every case in CI | Rejected: they took 40 minutes, 22 at a time, and the [baseline](#the-old-scripts-on-the-current-product) shows that many check outdated behavior or nothing. |
 | Port every case to a scenario | Rejected on paper. Nearly every fix had come with a Go test, so most ports would repeat one. The scripts' cluster also has no sFlow, capture or alert commands. |
 | Delete what a Go test asserts, port the gaps, and rewrite the rest on one harness | Chosen. |
 
 ## Method
 
-Each case has one of three dispositions. None was deleted because its subject is gone.
+Each case has one of four dispositions.
 
 | Now | Cases | Meaning |
 | --- | --- | --- |
-| covered | 399 | The named Go tests or scenarios existed, and assert the behavior. |
-| ported | 13 | The first name is a new scenario or Go test. |
+| covered | 396 | The named Go tests or scenarios existed, and assert the behavior. |
+| ported | 15 | The first name is a new scenario or Go test. |
+| gone | 1 | The product no longer promises it. The tests pin what it does now. |
 | kept | 42 | The name is a case of `test/finds/run`. It needs systemd, a real disk, nftables, live capture or the limits of a process. |
 
-The list is model-labelled. For 364 covered cases, a journal file that names the case also names the test, or the test has the case's ID in a comment. For the other 35, and where a variant was in doubt, I read the test; five ports came from that. The other tests were not read, apart from the [sample](#mutations).
+The list is model-labelled. For 364 of the 399 cases first listed as covered, a journal file that names the case also names the test, or the test has the case's ID in a comment. For the other 35, and where a variant was in doubt, I read the test; five ports came from that. The other tests were not read, apart from the [sample](#mutations).
 
 Most covering tests are unit tests, so a covered case no longer checks the wiring between its parts. Eight cases about lost hosts therefore also became scenarios.
 
@@ -48,11 +49,36 @@ Some files were in no case:
 
 ## The old scripts on the current product
 
-The run is in progress.
+434 cases ran once, on a loaded machine. The large ones and those that need systemd, pmacct or Open vSwitch were left out.
+
+| Cases | Outcome |
+| --- | --- |
+| 398 | Passed |
+| 5 | Showed their known bug or limit |
+| 19 | Could not shift a coordinator's clock |
+| 12 | Outdated, for example by the refill, the blind span, declared exporters or the copy of differences |
+
+The scripts shifted a clock by patching the process's vDSO. A coordinator now executes itself again to set its timer slack, which discards the patch, so some cases that passed had no fault either. I first blamed the kernel. The 40 cases that shift a clock ran again with that slack inherited, and 35 passed:
+
+| Case | Verdict |
+| --- | --- |
+| `shardless_false_errors --cut` | A [regression](bugs/absent-shard-gives-other-rules-an-error.md), now fixed. Its two unit tests passed with it. |
+| `restore_repeats_alerts` | The [cursor on the feed](alert-feed.md) has withdrawn that promise, and the manual says so. |
+| `upgrade_repeats_alerts`, `reissue_drops_init_retention` | Their set-up on release 2b44958 no longer works. |
+| `restore_after_compaction` | It found no snapshot in the files' bytes, for an unknown reason. Its scenario finds one on each shard. |
 
 ## Mutations
 
-The run is in progress.
+I drew 30 covered cases with `random.Random(48).sample`, removed each one's fix from the current code, and ran its named tests with and without that change. The tests failed for 28.
+
+| Survivor | Cause | Now |
+| --- | --- | --- |
+| `k3_drill_reaches_live_cluster --alerts` | The test's drill had no alert to send. | A new test fails without the guard. |
+| `leader_link_hides_late_flood` | The flood fired although followers did not forward the revisions. | The row also names the unit test, which fails. |
+
+At that rate about 25 of the covered rows name a test that is too weak, and the sample allows up to a fifth. I therefore also read 17 further tests, most about recovery, and found no gap.
+
+Ten of the rewritten cases ran on one build that lacked their fixes, and each failed with its own symptom. One later failed on the real build: it corrupted only the newest blob file, which need not hold the queried epoch, and the old script would have passed without a fault. It now corrupts all of them, and passes at each of the six offsets in a minute.
 
 ## The cases
 
@@ -321,7 +347,8 @@ A scenario is a file below `test/scenarios/testdata`. Parentheses hold a script'
 | k23_dead_worker_reads_zero (--unreported) | known-23 | covered | TestSilentWorkerDegradesTheEdgeAndKeepsOtherCounts |
 | k28_late_copy_widens_gap | known-28 | covered | TestGapOfALateChangeDoesNotGrowWithExpiry |
 | k2_partitioned_members_adopt_restore (plain, --force) | known-2 | covered | TestStoppedGroupAdoptsAGenerationOnlyOnceThatIsActive, intact-members-adopt-no-forced-one |
-| k3_drill_reaches_live_cluster (plain, --single, --alerts) | known-3 | covered | TestRestoreDrillConnectsToNoCoordinator, TestRestoreDrillReachesNeitherShardsNorAlertmanager, TestEveryMemberOfADrillStaysACopy |
+| k3_drill_reaches_live_cluster (plain, --single) | known-3 | covered | TestRestoreDrillConnectsToNoCoordinator, TestRestoreDrillReachesNeitherShardsNorAlertmanager, TestEveryMemberOfADrillStaysACopy |
+| k3_drill_reaches_live_cluster (--alerts) | known-3 | ported | TestRestoreDrillSendsNoAlertOfItsBackup |
 | k44_authority_without_constraints | known-44 | covered | TestBrowserAuthorityVerifiesOnlyTheCoordinators |
 | k45_restore_revives_credentials | known-45 | covered | TestSoleShardTakesNoSummaryAndNoJoinBeforeTheConfirmation |
 | k46_alertmanager_path_secret | known-46 | covered | TestSecretsNeverShow |
@@ -455,7 +482,7 @@ A scenario is a file below `test/scenarios/testdata`. Parentheses hold a script'
 | late_summary_keeps_no_summary_reason | testfinal-1 | covered | TestGapThatLateSummariesLeaveHasItsOwnReason |
 | leader_link_hides_burst | testbook-5 | covered | TestWindowRuleFiresWhileTwoLeadersCannotReachEachOther |
 | leader_link_hides_burst (--long) | testbook-6 | covered | TestPolledQueriesOutlastAnOutageAndOverrideStoredOnes |
-| leader_link_hides_late_flood | testscans-1 | covered | TestSpooledFloodFiresWhileTwoLeadersCannotReachEachOther |
+| leader_link_hides_late_flood | testscans-1 | covered | TestSpooledFloodFiresWhileTwoLeadersCannotReachEachOther, TestFollowerForwardsRevisionsToItsLeader |
 | leader_read_error_stalls_history | testcore-10 | covered | TestFailedReadStopsTheMember |
 | lone_coordinator_clock | testcore-12 | covered | TestCoordinatorWithoutAQuorumCannotCondemnTheClock |
 | long_outage_hides_burst | testbook-6 | covered | TestPolledQueriesOutlastAnOutageAndOverrideStoredOnes, TestQueriesOutlastARestartWithoutTheFirstShardUntilTheirRemoval |
@@ -472,9 +499,10 @@ A scenario is a file below `test/scenarios/testdata`. Parentheses hold a script'
 | restart_hides_unpushed_flood | testbook-2 | covered | TestLateEdgeWithoutSamplesIsAnErrorOnlyIfItsTotalCouldFireTheRule |
 | restore_after_compaction | compaction-1 | ported | restore-follows-a-compaction-of-the-catalog |
 | restore_loses_late_join | record-11 | covered | TestRestoreKeepsAnswersPartialUntilTheRosterIsConfirmed, TestLostJoinIsEnrolledFromItsFirstAttempt |
-| restore_repeats_alerts | testlate-3 | covered | TestRestoreEvaluatesEveryMinuteSinceTheBackup, TestLimitRestoreRepeatsAnAlertSinceTheBackup |
+| restore_repeats_alerts | testlate-3 | gone | TestRestoreEvaluatesEveryMinuteSinceTheBackup, TestLimitRestoreRepeatsAnAlertSinceTheBackup |
 | restore_skips_outage_flood | testfollow-2 | covered | TestFloodFiresLateIfARestoreEndsTheOutageAfterAnotherShardsNewTerm |
-| shardless_false_errors (plain, --cut) | testlast-3 | covered | TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary, TestUnreachableShardIsAnErrorOnlyForTheWindowRulesOfItsEdges |
+| shardless_false_errors | testlast-3 | covered | TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary, TestUnreachableShardIsAnErrorOnlyForTheWindowRulesOfItsEdges |
+| shardless_false_errors (--cut) | testlast-3 | ported | TestCutOffShardGivesNoErrorToTheRulesOfAnotherShard, TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary |
 | share_after_leader_change | record-9 | covered | TestLoadOfAMissingEdgeOutlastsItsSummariesAndARestart |
 | share_after_move_back | testbook-8 | covered | TestFollowerWeighsAMissingEdgeByItsLoadOnAnotherShard |
 | since_breaks_ranges | record-3 | covered | TestRangeStartsWithinThePeriodOfACorrectedFirstEpoch |
@@ -486,7 +514,7 @@ A scenario is a file below `test/scenarios/testdata`. Parentheses hold a script'
 | spool_transient_read_error | testcore-6 | kept | edge_disks.transient_read_error_in_a_backfill_keeps_the_spool |
 | spooled_flood_after_shard_restore (plain, --down) | testfollow-3 | covered | TestFloodIsNotifiedLateAfterItsEpochHasLostSummaries, TestFloodIsNotifiedLateIfAnotherShardStopsInTheSameStep |
 | stale_member_hides_late_flood (--short, --short --hung-disk) | testbook-1 | covered | TestOnlyTheLeaderListsRevisions |
-| swallowed_blob_panic | testcore-11 | kept | coordinator_disks.follower_repairs_the_corrupt_footer_of_a_blob_file |
+| swallowed_blob_panic | testcore-11 | kept | coordinator_disks.follower_repairs_blob_files_with_corrupt_footers |
 | time_after_last_edge | testjournal-2 | covered | TestEarlierTimesAreAnsweredAfterTheLastEdgeHasLeft |
 | token_for_new_region | record-7 | covered | TestTokenPlacesItsRegion, TestTokenOfEarlierReleaseMayListTheFirstShard |
 | unreached_follower_empties_pulls | testbook-7 | covered | TestAdminPullsAnotherShardThroughItsLeader |
