@@ -180,10 +180,10 @@ func TestDuckDBReadsAnExport(t *testing.T) {
 		if coverage := w.exportFiles(directory, parameters); !coverage.Partial {
 			t.Errorf("the coverage is %+v, expected a partial one", coverage)
 		}
-		// The edge has stopped before it sent its second minute.
-		expectRows("SELECT sum(weight) FROM 'samples.parquet'", fmt.Sprint(6*ipv6Flow.Packets))
+		// The edge has sent the one whole epoch of its second minute at its stop.
+		expectRows("SELECT sum(weight) FROM 'samples.parquet'", fmt.Sprint(7*ipv6Flow.Packets))
 		expectRows("SELECT edge, epoch(start_time)::BIGINT, epoch(end_time)::BIGINT, reason, has_rows FROM 'coverage.parquet'",
-			fmt.Sprintf("b|%d|%d|samples_not_retained|false", (w.first+6).Start().Unix(), (w.first+12).Start().Unix()))
+			fmt.Sprintf("b|%d|%d|samples_not_retained|false", (w.first+7).Start().Unix(), (w.first+12).Start().Unix()))
 
 		w.exportFiles(directory, w.formatMinute("dst_port=22"))
 		expectRows("SELECT count(*) FROM 'samples.parquet'", "0")
