@@ -102,6 +102,19 @@ func TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused(t *testing.T) {
 	})
 }
 
+func TestRestartedHostRepeatsALostJoinAndDeliversItsSpool(t *testing.T) {
+	runHost(t, func(t *testing.T, h *joiningHost) {
+		h.loseJoin(time.Hour)
+		testkit.RequireNoError(t, h.stop(false))
+		h.setAllSilent(false)
+		h.start()
+		h.sleepUntil(64)
+		testkit.RequireNoError(t, h.stop(false))
+		h.expectRepeatedJoin()
+		h.expectReasons(covered, covered, covered, started, covered)
+	})
+}
+
 func TestStoppedHostRepeatsALostJoin(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, edge.Config) error{
 		"before its leave":     func(t *testing.T, config edge.Config) error { return edge.Leave(t.Context(), config) },
