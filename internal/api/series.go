@@ -206,6 +206,9 @@ func (s SeriesSource) BuildSeries(ctx context.Context, request SeriesRequest) (S
 	if err := group.Wait(); err != nil {
 		return Series{}, err
 	}
+	if err := findShardFailure(steps); err != nil {
+		return Series{}, err
+	}
 	if err := s.repeatStaleSteps(ctx, steps); err != nil {
 		return Series{}, err
 	}
@@ -262,6 +265,18 @@ func (s SeriesSource) BuildSeries(ctx context.Context, request SeriesRequest) (S
 	return series, nil
 }
 
+// findShardFailure returns the failure of a step whose shards are all unreachable, unless a shard has replied for another step.
+func findShardFailure(steps []seriesStep) (failure error) {
+	for _, step := range steps {
+		if step.err == nil {
+			if failure = step.answer.ShardFailure; failure == nil {
+				break
+			}
+		}
+	}
+	return failure
+}
+
 // repeatStaleSteps queries the steps again that were answered before the coordinator learned of a
 // customer map which another step names for their time. The series then has one map for each epoch.
 func (s SeriesSource) repeatStaleSteps(ctx context.Context, steps []seriesStep) (err error) {
@@ -292,6 +307,7 @@ func (s SeriesSource) repeatStaleSteps(ctx context.Context, steps []seriesStep) 
 // listSteps returns the aligned steps that overlap the request, each limited to the timeline.
 func (s SeriesSource) listSteps(request SeriesRequest) (steps []seriesStep) {
 	count := request.BuildCountRequest()
+	count.AcceptsNoShard = true
 	oldest := max(s.Timeline.First, s.FirstRetained)
 	first := max(traffic.EpochAt(request.Start), oldest)
 	last := min(traffic.EpochAt(request.End.Add(-time.Nanosecond)), s.Timeline.Last)

@@ -1,11 +1,13 @@
 package coordinator_test
 
 import (
+	"errors"
 	"net/url"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
@@ -46,6 +48,34 @@ func TestPointIsUnconfirmedWhileAJoinableShardIsUnreachable(t *testing.T) {
 		final := readLastPoint(url.Values{"start": {early.Start.Format(time.RFC3339)}, "end": {early.End.Format(time.RFC3339)}})
 		if early.ExpectedCount != 2 || !early.IsRosterUnconfirmed || final.ExpectedCount != 3 || final.IsRosterUnconfirmed {
 			t.Errorf("the point is %+v and later %+v, expected 2 summaries under an unconfirmed roster and then 3", early, final)
+		}
+	})
+}
+
+// The first steps have only the edge of the unreachable shard.
+func TestSeriesIsRefusedOnlyIfNoStepHasAReachableShard(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+		for index, region := range []string{"fra", "ams"} {
+			h := c.NewHost(region)
+			testkit.RequireNoError(t, h.Enroll(api.NewEdge{Region: region, Shard: new(1 - index)}))
+			h.Start()
+			time.Sleep(40 * time.Second)
+		}
+		c.SetShardIsolated(1, true)
+		time.Sleep(10 * time.Second)
+		parameters := url.Values{"dimension": {"dst_port"}, "step": {"10s"}, "start": {"2m"}}
+		series, err := c.Shards[0][0].Client.Series(t.Context(), parameters)
+		testkit.RequireNoError(t, err)
+		if first := series.Points[0]; !first.Partial || first.ExpectedCount != 1 || first.CoveredCount != 0 || first.EstimatedTrafficShare != 0 {
+			t.Errorf("the first point is %+v, expected it to lack its only edge", first)
+		}
+		if last := series.Points[len(series.Points)-1]; last.ExpectedCount != 2 || last.CoveredCount != 1 {
+			t.Errorf("the last point is %+v, expected it to cover one of two edges", last)
+		}
+		parameters.Set("region", "fra")
+		if _, err := c.Shards[0][0].Client.Series(t.Context(), parameters); !errors.Is(err, query.ErrUnavailable) {
+			t.Errorf("the series of the unreachable region has the error %v, expected ErrUnavailable", err)
 		}
 	})
 }

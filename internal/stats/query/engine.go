@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -104,6 +105,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	abridgesGaps := request.AbridgesGaps && countEdges(parts, p.Scope) > coverage.MaxUnabridgedEdgeCount
 	p.AbridgesGaps = abridgesGaps && p.EpochCount == 1
 	var ranking mergedRanking
+	var shardFailure error
 	switch {
 	case p.groupLimit > 0, len(p.Keys) == 0 && p.Subset != nil:
 		ranking, err = e.rankGroups(ctx, parts, p)
@@ -113,6 +115,9 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		ranking, err = e.rankParts(ctx, parts, p.ShardRequest)
 	default:
 		ranking.Rows, err = lookUpRows(ctx, parts, p.ShardRequest, p.Keys)
+		if request.AcceptsNoShard && errors.Is(err, errortype.ErrPeerUnreachable) {
+			ranking.Rows, shardFailure, err = sumRows(nil, p.Keys), err, nil
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -149,6 +154,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		RanksCandidates:    len(p.Keys) == 0 && p.groupLimit == 0 && !e.Schema.ListsKeys(),
 		IsReplaceable:      e.CanRefine && p.Pull == nil && p.Dimension.IsPair() && !p.SplitByRegion && !p.isPushedOnly,
 		MaxOmittedEstimate: ranking.maxOmittedValue,
+		ShardFailure:       shardFailure,
 	}
 	answer.MayOmitKeys = answer.RanksCandidates || answer.MaxOmittedEstimate > 0
 	if answer.Source = SourceSummaries; e.EpochCount > 0 {

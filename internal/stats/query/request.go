@@ -83,6 +83,8 @@ type Request struct {
 	IsScreening bool
 	// IsTotalOnly states that the caller uses the scope of a row as that of the total.
 	IsTotalOnly bool
+	// AcceptsNoShard gives a count whose shards are all unreachable an answer that covers nothing, with Answer.ShardFailure.
+	AcceptsNoShard bool
 
 	// ExpandEdges fills Coverage.Covered.
 	ExpandEdges bool
@@ -160,6 +162,8 @@ type Answer struct {
 	Coverage Coverage `json:"coverage"`
 	// MayLackJoins is set if an unreachable shard, whose enrolled edges are missing, may know of further joins or leaves.
 	MayLackJoins bool `json:"-"`
+	// ShardFailure is the error that Request.AcceptsNoShard has suppressed, or nil.
+	ShardFailure error `json:"-"`
 	// Uncovered is the parts of the requested range that are outside Start to End.
 	Uncovered Periods `json:"uncovered,omitempty"`
 	// MayOmitKeys is set in the top of a count sketch, which ranks only its candidates, and with MaxOmittedEstimate.
