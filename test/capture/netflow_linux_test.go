@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -84,9 +85,21 @@ func (c *fixture) startExporterLab(t *testing.T, name string, port int, settings
 	config := fmt.Sprintf("netflow: {listen: %q, max_packet_bytes: 1518, exporters: [{address: 127.0.0.1, sampled_direction: ingress, ignore_direction: true, %s}]}", target, settings)
 	l.edgeCommand = c.newEdgeProcess(t, name, "--config", testkit.WriteFile(t, "edge.yaml", config))
 	l.startEdgeProcess()
+	// softflowd sends the template of sampled packets only at its start.
+	waitUntilUDPPortIsBound(t, port)
 	l.startSoftflowd(arguments...)
 	l.epoch = max(c.customerEpoch, traffic.EpochAt(time.Now().Add(8*time.Second))+1)
 	return l
+}
+
+func waitUntilUDPPortIsBound(t *testing.T, port int) {
+	testkit.WaitUntil(t, func() error {
+		sockets, err := os.ReadFile("/proc/net/udp")
+		if err == nil && !bytes.Contains(sockets, fmt.Appendf(nil, ":%04X 00000000:0000", port)) {
+			err = fmt.Errorf("no socket is bound to UDP port %d", port)
+		}
+		return err
+	})
 }
 
 func (l *exporterLab) startEdgeProcess() {

@@ -46,7 +46,7 @@ var mutations = []struct {
 		{"coordinator/replica/reads.go", "\tr := &c.reads\n\tr.unconfirmed = append(", "\tif finish(nil, nil); true {\nreturn\n}\nr := &c.reads\nr.unconfirmed = append("},
 	}},
 	{"no boundary rule", audit.FixedRate, "", []string{"kill the leader", "kill the leader"}, []replacement{
-		{"edge/epochs.go", "e.observeLoad(monotonic)\n", "e.scheduleEpoch(current.epoch)\ne.observeLoad(monotonic)\n"},
+		{"edge/epochs.go", "e.observeLoad(monotonic, observedAt)\n", "e.scheduleEpoch(current.epoch)\ne.observeLoad(monotonic, observedAt)\n"},
 		{"edge/meter/worker.go", "w.held = lease\n", "lease.recorder.settings.Probability = lease.schedule.latest.Load().Probability\n" +
 			"lease.recorder.sampler.Reset(lease.recorder.settings.Probability, lease.seed+lease.recorder.PacketCount)\nw.held = lease\n"},
 	}},
