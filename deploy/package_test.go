@@ -135,7 +135,6 @@ func TestOnlyShutdownCreatesLeaveFile(t *testing.T) {
 	}
 }
 
-// testops-5
 func TestStoppedEdgeLeavesAfterTheServicesThatCarryTraffic(t *testing.T) {
 	const systemctl = `#!/bin/sh
 case "$*" in
@@ -155,7 +154,6 @@ esac`
 	}
 }
 
-// testunits-4, testboot-2
 func TestLeaveHasTheDirectoriesOfTheEdge(t *testing.T) {
 	for _, pattern := range []string{`Environment=STATE_DIRECTORY=\S+`, `--runtime-directory \S+`} {
 		setting := regexp.MustCompile(pattern).FindString(readText(t, "systemd/sketchmon-edge.service"))
@@ -165,7 +163,7 @@ func TestLeaveHasTheDirectoriesOfTheEdge(t *testing.T) {
 	}
 }
 
-// testops-1: systemd fails a start if it cannot create such a directory, or if a command without "-" fails.
+// systemd fails a start if it cannot create such a directory, or if a command without "-" fails.
 func TestUnwritableDiskDoesNotPreventTheStartOfAnEdge(t *testing.T) {
 	writesToDisk := regexp.MustCompile(`^((State|Cache|Logs|Configuration)Directory=|PrivateDevices=|RequiresMountsFor=|Exec(Condition|StartPre)=[^-].*(/etc/|/var/|STATE_DIRECTORY)|(ReadWrite|Bind.*)Paths=[^-])`)
 	for line := range strings.Lines(readText(t, "systemd/sketchmon-edge.service")) {

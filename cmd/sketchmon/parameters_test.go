@@ -14,7 +14,6 @@ func TestEndAfterTheYear9999IsAFutureTime(t *testing.T) {
 	expectOutput(t, "top --start 20s --end 9999-12-31T23:59:59-23:59 -o json", 0, `"results"`)
 }
 
-// testfeeds-3
 func TestSecondValueOfAFlagIsKeptOrRefused(t *testing.T) {
 	startQueryServer(t)
 	expectOutput(t, "edge --interface eth0 --interface=eth1", 1, `--interface is given twice, as "eth0" and "eth1"`)

@@ -82,7 +82,7 @@ func TestRecoveryCommands(t *testing.T) {
 
 	// The later restore has an earlier clock.
 	override("Whatever b and c acknowledged", "recover", "force", "--after", time.Now().Add(time.Hour).Format(time.RFC3339))
-	// testlinks-3. This name has the form of the backup's temporary file, and the backup must keep it.
+	// This name has the form of the backup's temporary file, and the backup must keep it.
 	userPath := filepath.Join(filepath.Dir(backupPath), ".backup202701092200")
 	requireSuccess(os.WriteFile(userPath, nil, 0o600))
 	backUpAlone()

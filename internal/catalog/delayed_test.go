@@ -107,7 +107,7 @@ func TestWidenedDatesReachEveryShard(t *testing.T) {
 	}
 }
 
-// testunits-6. The edge starts in epoch 10. Its shard has applied own in place of stated, and has not listed the edge.
+// The edge starts in epoch 10. Its shard has applied own in place of stated, and has not listed the edge.
 func TestComparisonGivesBothShardsTheWiderDates(t *testing.T) {
 	newDeparture := func(epoch traffic.Epoch) Change { return Change{Departures: []Departure{{Edge: 1, EndEpoch: epoch}}} }
 	newArrival := func(epoch traffic.Epoch) Change { return Change{Arrivals: []Arrival{{Edge: 1, FirstEpoch: epoch}}} }

@@ -65,7 +65,7 @@ func (c hostCatalog) expectEdges(expected map[traffic.Epoch][]traffic.EdgeID) {
 	}
 }
 
-// fleet-1. The changes of feature version 2 must replay with their old effect.
+// The changes of feature version 2 must replay with their old effect.
 func TestHostWithTakenNameStaysExpectedAfterItsJoin(t *testing.T) {
 	for featureVersion, overlap := range map[int][]traffic.EdgeID{SecondFeatureVersion: {1}, ThirdFeatureVersion: {1, 3}} {
 		c := newHostCatalog(t, featureVersion)
@@ -84,7 +84,6 @@ func TestEndedJoinOverlapsThePreviousEdgeOfItsName(t *testing.T) {
 	c.expectEdges(map[traffic.Epoch][]traffic.EdgeID{120: {1, 2}, 125: {1}, 130: nil})
 }
 
-// fleet-4
 func TestDelayedRemovalDoesNotDelayTheNextEdgeOfItsName(t *testing.T) {
 	c := newHostCatalog(t, FeatureVersion)
 	enroll(t, c.Catalog, 110, newEdge("web", "sin", 1))
@@ -97,7 +96,6 @@ func TestDelayedRemovalDoesNotDelayTheNextEdgeOfItsName(t *testing.T) {
 	}
 }
 
-// fleet-15
 func TestRepeatedJoinLowersTheFirstEpoch(t *testing.T) {
 	for name, request := range map[string]Join{
 		"enrolled": newJoin("web", "host", 120, 0), "ended": newJoin("web", "host", 120, 130), "refused": newJoin("/", "host", 120, 0),
@@ -116,7 +114,6 @@ func TestRepeatedJoinLowersTheFirstEpoch(t *testing.T) {
 	}
 }
 
-// fleet-21
 func TestHostIsExpectedBeforeItsTokenWasCreated(t *testing.T) {
 	c := newHostCatalog(t, FeatureVersion)
 	c.join(newJoin("web", "enrolled", 50, 0))
@@ -127,7 +124,6 @@ func TestHostIsExpectedBeforeItsTokenWasCreated(t *testing.T) {
 	}
 }
 
-// K13
 func TestOneRightClockConfirmsTheEpochOfAHost(t *testing.T) {
 	const epoch = traffic.Epoch(180_000_000)
 	wrongTime := epoch.Start().Add(time.Hour)
@@ -137,7 +133,6 @@ func TestOneRightClockConfirmsTheEpochOfAHost(t *testing.T) {
 	}
 }
 
-// fleet-20
 func TestHostWithoutCredentialIsMissingUntilItsJoinEpochHasEnded(t *testing.T) {
 	c := newHostCatalog(t, FeatureVersion)
 	for _, request := range []Join{newJoin("web", "boot", 110, 0), newJoin("web", "boot", 111, 0), newJoin("web", "host", 120, 0)} {
@@ -150,7 +145,6 @@ func TestHostWithoutCredentialIsMissingUntilItsJoinEpochHasEnded(t *testing.T) {
 	}
 }
 
-// fleet-16
 func TestRepeatedRemovalDoesNotSelectARefusedHost(t *testing.T) {
 	c := newHostCatalog(t, FeatureVersion)
 	expectSelection := func(epoch traffic.Epoch, expected traffic.EdgeID) {
@@ -171,7 +165,6 @@ func TestRepeatedRemovalDoesNotSelectARefusedHost(t *testing.T) {
 	expectSelection(112, 1)
 }
 
-// K9, K10
 func TestOnlyALeakErasesTheHostsOfARevokedToken(t *testing.T) {
 	c := newHostCatalog(t, FeatureVersion)
 	c.join(newJoin("/", "before", 110, 0))
@@ -198,7 +191,6 @@ func TestRemovalOfFurtherHostsDoesNotHideLaterOnes(t *testing.T) {
 	c.expectEdges(map[traffic.Epoch][]traffic.EdgeID{110: {1}, 120: nil, 130: {2}})
 }
 
-// fleet-5, record-7
 func TestTokenPlacesItsRegion(t *testing.T) {
 	c := newHostCatalog(t, FeatureVersion)
 	c.createToken("second", "sin")
@@ -216,7 +208,6 @@ func TestTokenPlacesItsRegion(t *testing.T) {
 	}
 }
 
-// record-7
 func TestTokenOfEarlierReleaseMayListTheFirstShard(t *testing.T) {
 	c := hostCatalog{newShardedCatalog(t), t}
 	c.apply(Change{JoinTokens: []JoinToken{{Name: "scaling", Region: "fra"}}})
@@ -226,7 +217,6 @@ func TestTokenOfEarlierReleaseMayListTheFirstShard(t *testing.T) {
 	}
 }
 
-// operator-1
 func TestUpdateAfterTwoMovesIsNotRedated(t *testing.T) {
 	for _, update := range []Update{{Name: "still", Region: "moved"}, {Name: "moved", Region: "still"}} {
 		c := newHostCatalog(t, FeatureVersion)
@@ -248,7 +238,6 @@ func TestUpdateAfterTwoMovesIsNotRedated(t *testing.T) {
 	}
 }
 
-// testroster-3
 func TestHostThatLacksACredentialAgainGetsAnotherRecord(t *testing.T) {
 	c := newHostCatalog(t, FeatureVersion)
 	for _, request := range []Join{

@@ -119,7 +119,7 @@ func TestAdoptionRetainsTheDateAndTheNamesOfACustomerMap(t *testing.T) {
 	})
 }
 
-// operator-11, record-10: a delayed request confirmed a later recovery.
+// A delayed request confirmed a later recovery.
 func TestConfirmationAppliesToOneRecovery(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1)
@@ -141,7 +141,7 @@ func TestConfirmationAppliesToOneRecovery(t *testing.T) {
 	})
 }
 
-// fleet-19, guards-11: each query copied the whole map in one message, and under its own deadline.
+// Each query copied the whole map in one message, and under its own deadline.
 func TestConcurrentReadsCopyACustomerMapOnce(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const rowCount, readerCount = 30_000, 20

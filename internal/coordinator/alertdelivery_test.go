@@ -11,7 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// alerts-7: if deliveries took turns, the responsive Alertmanager would get one for each that the other lets time out.
+// If deliveries took turns, the responsive Alertmanager would get one for each that the other lets time out.
 func TestDeliveriesContinueWhileOneAlertmanagerHangs(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const minDeliveryCount = 3

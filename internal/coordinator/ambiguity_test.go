@@ -54,7 +54,7 @@ func TestAmbiguityWidensTheBoundsOfACompleteAnswer(t *testing.T) {
 	})
 }
 
-// testinputs-2: customer own shares no address, and its 10 packets in each epoch are all counted.
+// Customer own shares no address, and its 10 packets in each epoch are all counted.
 func TestRangeGivesUndecidedPacketsOnlyToTheirPossibleCustomers(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)

@@ -179,7 +179,7 @@ func TestConflictAfterTheRetentionMakesRangesPartial(t *testing.T) {
 	})
 }
 
-// testqueries-1: a follower has merged only an epoch in which fra-2 was idle. Its last summary is retained, or has expired.
+// A follower has merged only an epoch in which fra-2 was idle. Its last summary is retained, or has expired.
 func TestFollowerWeighsAMissingEdgeByItsLastLoad(t *testing.T) {
 	for _, lastEpoch := range []traffic.Epoch{firstEpoch + 7, firstEpoch + 13} {
 		runSubtestInVirtualTime(t, fmt.Sprint(int64(lastEpoch-firstEpoch)), func(t *testing.T) {
@@ -209,7 +209,7 @@ func TestFollowerWeighsAMissingEdgeByItsLastLoad(t *testing.T) {
 	}
 }
 
-// testbook-8: ams-1 is idle on shard 0, and has its last summary on shard 1.
+// ams-1 is idle on shard 0, and has its last summary on shard 1.
 func TestFollowerWeighsAMissingEdgeByItsLoadOnAnotherShard(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 360*traffic.EpochDuration, 3, 1)
@@ -232,7 +232,7 @@ func TestFollowerWeighsAMissingEdgeByItsLoadOnAnotherShard(t *testing.T) {
 	})
 }
 
-// testqueries-3: fra-2 is missing in the last epoch of a minute, reports in the next minute, and is removed.
+// fra-2 is missing in the last epoch of a minute, reports in the next minute, and is removed.
 func TestLaterLoadOfARemovedEdgeOutlastsItsSummariesAndARestart(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 3*traffic.EpochDuration, 1)
@@ -256,7 +256,6 @@ func TestLaterLoadOfARemovedEdgeOutlastsItsSummariesAndARestart(t *testing.T) {
 	})
 }
 
-// testqueries-3
 func TestLoadOfARemovedEdgeWithOnlyLateSummariesOutlastsARestart(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 3*traffic.EpochDuration, 1)

@@ -28,7 +28,7 @@ func (n *testNode) expectObjection(expected string) {
 	}
 }
 
-// operator-5: a confirmation passed before the lost edge had dialed, and then hid that edge.
+// A confirmation passed before the lost edge had dialed, and then hid that edge.
 func TestConfirmationWaitsUntilEveryEdgeCanHaveDialed(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1)
@@ -54,7 +54,7 @@ func TestConfirmationWaitsUntilEveryEdgeCanHaveDialed(t *testing.T) {
 	})
 }
 
-// testoperator-3: the other shard has recovered a removal and a new edge of that name, and the removal is repeated.
+// The other shard has recovered a removal and a new edge of that name, and the removal is repeated.
 func TestConfirmationObjectsToTheRemovalOfARecoveredEdge(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1, 1)
@@ -103,7 +103,7 @@ func TestStatusShowsAShardThatCannotCopyTheCatalog(t *testing.T) {
 	})
 }
 
-// K45 and testoperator-9. The restore loses a removal, a revocation and a token.
+// The restore loses a removal, a revocation and a token.
 func TestSoleShardTakesNoSummaryAndNoJoinBeforeTheConfirmation(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1)
@@ -134,7 +134,7 @@ func TestSoleShardTakesNoSummaryAndNoJoinBeforeTheConfirmation(t *testing.T) {
 	})
 }
 
-// record-11: the repeated enrollment of a host that had joined late began after the backup, and its earlier epochs were complete.
+// The repeated enrollment of a host that had joined late began after the backup, and its earlier epochs were complete.
 func TestLostJoinIsEnrolledFromItsFirstAttempt(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
@@ -190,7 +190,7 @@ func TestRepeatedChangesCoverTheSpooledEpochs(t *testing.T) {
 	})
 }
 
-// testrecovery-2: the map was dated from the first shard's backup, over an epoch that the second shard's later backup has.
+// The map was dated from the first shard's backup, over an epoch that the second shard's later backup has.
 func TestRepeatedMapRetainsTheEpochsOfALaterBackup(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)

@@ -89,7 +89,6 @@ func TestBudgetThatFollowsTheLoadIsStored(t *testing.T) {
 	})
 }
 
-// fleet-23
 func TestContractInTheLastSecondAppliesOneEpochLater(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1)
@@ -119,7 +118,6 @@ func TestContractInTheLastSecondAppliesOneEpochLater(t *testing.T) {
 	})
 }
 
-// K36 and K37
 func TestStatusNamesTheMissesOfTheLastEpoch(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1)
@@ -140,7 +138,6 @@ func TestStatusNamesTheMissesOfTheLastEpoch(t *testing.T) {
 	})
 }
 
-// fleet-13
 func TestDryRunFindsAWatchedKeyOnEveryShard(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1, 1)

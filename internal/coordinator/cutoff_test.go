@@ -22,7 +22,6 @@ func startCutOffShard(t *testing.T) (first, second *testNode, edge *testEdge) {
 	return c.findLeader(0), c.findLeader(1), edge
 }
 
-// testledger-4
 func TestCutOffShardRefusesToListItsCopyOfTheCatalog(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		_, second, _ := startCutOffShard(t)

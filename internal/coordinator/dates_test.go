@@ -104,7 +104,6 @@ func TestBackdatedChangeIsOnEveryShardWhenItsCallReturns(t *testing.T) {
 	})
 }
 
-// testledger-2
 func TestEarlierStartFailsUntilEveryShardHasIt(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)
@@ -158,7 +157,7 @@ func TestEarlierStartIsRefusedAfterItsAnnouncementHasExpired(t *testing.T) {
 	})
 }
 
-// testledger-2. The second shard cannot tell whether it was cut off between an announcement and its correction.
+// The second shard cannot tell whether it was cut off between an announcement and its correction.
 func TestShardWithoutTheFirstMarksAnnouncedEpochsUntilTheAnnouncementExpires(t *testing.T) {
 	for name, hasExpired := range map[string]bool{"pending": false, "expired": true} {
 		runSubtestInVirtualTime(t, name, func(t *testing.T) {
@@ -221,7 +220,7 @@ func TestSummaryBeforeTheFirstEpochWaitsForACorrection(t *testing.T) {
 	})
 }
 
-// fleet-4, fleet-10. The second shard copies the changes after four epochs, in which the old fra-2 has still reported.
+// The second shard copies the changes after four epochs, in which the old fra-2 has still reported.
 // fra-1 has not, and so ends at its removal.
 func TestRemovalsThatAShardCopiesLate(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
@@ -337,7 +336,7 @@ func (c *testCluster) waitForTotals(epoch traffic.Epoch, fleetTotal, regionTotal
 	}
 }
 
-// K12, K13. The third member has the only right clock, or had a wrong one when it stopped.
+// The third member has the only right clock, or had a wrong one when it stopped.
 func TestTwoWrongClocksDateNoEnrollmentLateAndNoRemovalEarly(t *testing.T) {
 	for name, skews := range map[string][]time.Duration{"enrollment": {time.Hour, 0, time.Hour}, "removal": {-time.Hour, -time.Hour, 0}} {
 		runSubtestInVirtualTime(t, name, func(t *testing.T) {
@@ -366,7 +365,7 @@ func TestTwoWrongClocksDateNoEnrollmentLateAndNoRemovalEarly(t *testing.T) {
 	}
 }
 
-// testcore-2, testcore-5. The cluster's clock is unrelated to that of the machine.
+// The cluster's clock is unrelated to that of the machine.
 func TestAgeCountsBackFromTheShardClockOnce(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
@@ -404,7 +403,6 @@ func (n *testNode) expectUnconfirmed(epoch traffic.Epoch, expected bool) {
 	})
 }
 
-// testcore-3
 func TestShardWithoutTheFirstMarksTheEpochsAfterARecentRemoval(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)
@@ -421,7 +419,6 @@ func TestShardWithoutTheFirstMarksTheEpochsAfterARecentRemoval(t *testing.T) {
 	})
 }
 
-// testcore-3
 func TestBackdatedEnrollmentOutlastsTheRefreshOfAnUnreachableShard(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)
@@ -440,7 +437,6 @@ func TestBackdatedEnrollmentOutlastsTheRefreshOfAnUnreachableShard(t *testing.T)
 	})
 }
 
-// testcore-9
 func TestRefreshUnderAClockThatWasAheadConfirmsNoEpoch(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)
@@ -480,7 +476,6 @@ func TestOperatorCorrectsTheEarlierEdgeOfAName(t *testing.T) {
 	})
 }
 
-// testcore-16
 func TestUpdateAppliesFromTheNextEpochAfterSeveralMoves(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)
@@ -501,7 +496,7 @@ func TestUpdateAppliesFromTheNextEpochAfterSeveralMoves(t *testing.T) {
 	})
 }
 
-// testprune-1. History never records the epochs that precede the cluster by over a day.
+// History never records the epochs that precede the cluster by over a day.
 func TestStartBeforeHistoryCanBeCorrected(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Minute, 1)

@@ -43,7 +43,6 @@ func TestRestoreDrillConnectsToNoCoordinator(t *testing.T) {
 	})
 }
 
-// testadmin-7
 func TestCopyRefusesABackup(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		drill := restoreDrill(t, startCluster(t, 0, 3).nodes[0])

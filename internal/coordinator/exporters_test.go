@@ -22,7 +22,6 @@ func (e *testEdge) syncExporters(shard int, encoded []byte) (stored string) {
 	return stored
 }
 
-// testcore-7
 func TestShardKeepsExportersOfEachEdge(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 3)
@@ -43,7 +42,7 @@ func TestShardKeepsExportersOfEachEdge(t *testing.T) {
 	})
 }
 
-// testcore-7: the region moves twice while its edges are stopped. The second edge has run on the shard between.
+// The region moves twice while its edges are stopped. The second edge has run on the shard between.
 func TestNewShardTakesExportersFromTheLatestFormerShard(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1, 1)
@@ -73,7 +72,7 @@ func TestNewShardTakesExportersFromTheLatestFormerShard(t *testing.T) {
 	})
 }
 
-// testcore-7: the first shard's copy is from before the region's move to the second. The third edge states it again after the return.
+// The first shard's copy is from before the region's move to the second. The third edge states it again after the return.
 func TestShardTakesNewerExportersAfterARegionReturns(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)

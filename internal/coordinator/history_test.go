@@ -71,7 +71,6 @@ func TestHistoryOutlivesSummariesAcrossShardsAndFailover(t *testing.T) {
 	})
 }
 
-// testrecord-1
 func TestSeriesOfARegionWhoseEpochsHaveExpiredIsPartial(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 3*traffic.EpochDuration, 1)
@@ -176,7 +175,6 @@ func TestRangeCountsRemovedShardAndRegion(t *testing.T) {
 	})
 }
 
-// model-31128
 func TestRangeIsAnsweredWhileTheNewestEpochHasOnlyUnreachableEdges(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1, 1)

@@ -199,7 +199,7 @@ func TestUsedUpTokenLeavesOnlyWiderScopesUnconfirmed(t *testing.T) {
 	})
 }
 
-// fleet-2. Only the holder of a removed edge's token learns of the removal.
+// Only the holder of a removed edge's token learns of the removal.
 func TestRemovedEdgeIsToldSoAndListed(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
@@ -235,7 +235,6 @@ func TestRemovedEdgeIsToldSoAndListed(t *testing.T) {
 	})
 }
 
-// testroster-2
 func TestEndedJoinCoversOnlyItsEpochCount(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
@@ -255,7 +254,6 @@ func TestEndedJoinCoversOnlyItsEpochCount(t *testing.T) {
 	})
 }
 
-// testthird-1
 func TestEndedJoinOmitsEpochsInWhichItsRemovedEdgeIsMissing(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
@@ -283,7 +281,6 @@ func TestEndedJoinOmitsEpochsInWhichItsRemovedEdgeIsMissing(t *testing.T) {
 	})
 }
 
-// testthird-1
 func TestEndedJoinWeighsAsTheLoadThatItStates(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 3*traffic.EpochDuration, 1)
@@ -312,7 +309,6 @@ func TestEndedJoinWeighsAsTheLoadThatItStates(t *testing.T) {
 	})
 }
 
-// K49
 func TestPointLacksAPendingJoinOnlyWhileItIsUnconfirmed(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)
@@ -354,7 +350,6 @@ func TestPointLacksAPendingJoinOnlyWhileItIsUnconfirmed(t *testing.T) {
 	})
 }
 
-// testroster-5
 func TestSummaryInTheEpochOfAnEarlierEdgeOfItsNameIsNotHeld(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
@@ -369,7 +364,6 @@ func TestSummaryInTheEpochOfAnEarlierEdgeOfItsNameIsNotHeld(t *testing.T) {
 	})
 }
 
-// testroster-6
 func TestJoinDoesNotOvertakeItsFailedStart(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1, 1)

@@ -20,7 +20,7 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// testbook-1: a follower that lagged answered at once, and so hid its shard's late summaries.
+// A follower that lagged answered at once, and so hid its shard's late summaries.
 func TestOnlyTheLeaderListsRevisions(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 3)

@@ -98,7 +98,6 @@ func TestBlindSpanMarksEveryScopeFromTheBackupThroughTheConfirmation(t *testing.
 	})
 }
 
-// testrejoin-3
 func TestEdgeScopeIsMarkedWhereALostHostMayHaveHadItsName(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)

@@ -50,7 +50,7 @@ func (e *testEdge) waitForConfiguration(shard int, isExpected func(*ingestpb.Con
 	})
 }
 
-// testtools-3. An edge of release 2b44958 returns to the backup's map, and its epochs were complete with that map's customers.
+// An edge of release 2b44958 returns to the backup's map, and its epochs were complete with that map's customers.
 func TestRepeatedMapCoversTheEpochsUntilItsRepetition(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
@@ -80,7 +80,7 @@ func TestRepeatedMapCoversTheEpochsUntilItsRepetition(t *testing.T) {
 	})
 }
 
-// testtools-3: no summary dates the repeated map, and the epochs before it were complete under the backup's.
+// No summary dates the repeated map, and the epochs before it were complete under the backup's.
 func TestRepeatedMapWithoutASummaryMarksTheEpochsSinceTheBackup(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)

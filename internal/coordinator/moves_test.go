@@ -200,7 +200,7 @@ func TestMoveThatEveryShardHasLostStaysLost(t *testing.T) {
 		restoreSecond()
 		c.activate()
 		c.endEpoch(firstEpoch, midEpoch)
-		// K45: no shard knows the revocations since the backups.
+		// No shard knows the revocations since the backups.
 		for stream, start := edge.connect(0), time.Now(); time.Since(start) < 3*time.Second; time.Sleep(500 * time.Millisecond) {
 			stream.submit(edge.seal(firstEpoch, 1), retry)
 		}

@@ -49,7 +49,6 @@ func TestNewLeaderRecomputesEnvelopeFromStorage(t *testing.T) {
 	})
 }
 
-// testalloc-1
 func TestPlanKeepsTheEdgeBudgetAtABackfilledPeak(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		checkPlanAtPastPeak(t, func(edge *testEdge, stream *testStream, packetCount uint64) {
@@ -66,7 +65,7 @@ func TestPlanKeepsTheEdgeBudgetAtABackfilledPeak(t *testing.T) {
 	})
 }
 
-// testalloc-1: after a move or a rejoin, the shard never gets the summary.
+// After a move or a rejoin, the shard never gets the summary.
 func TestPlanKeepsTheEdgeBudgetAtAReportedPeak(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		checkPlanAtPastPeak(t, func(_ *testEdge, stream *testStream, packetCount uint64) {
@@ -100,7 +99,6 @@ func checkPlanAtPastPeak(t *testing.T, sendPeak func(edge *testEdge, stream *tes
 	})
 }
 
-// testalloc-3
 func TestStartingHostGetsItsPlanWhileAnEpochIsMerging(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
@@ -116,7 +114,7 @@ func TestStartingHostGetsItsPlanWhileAnEpochIsMerging(t *testing.T) {
 	})
 }
 
-// testtools-7: the first host of a fleet leaves half of the budget to later ones.
+// The first host of a fleet leaves half of the budget to later ones.
 func TestDeclaredStartReachesThePlanner(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const budget = 50_000

@@ -11,7 +11,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testledger-1
 func TestTimeOfPrunedEdgesHasExpired(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the cutoff passes 400 days, which takes minutes under the race detector")

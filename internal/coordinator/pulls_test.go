@@ -341,7 +341,6 @@ func (c *testCluster) waitForPull(isPartial bool, nodes ...*testNode) {
 	})
 }
 
-// testbook-7
 func TestAdminPullsAnotherShardThroughItsLeader(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startShardWithUnreachedFollowers(t)
@@ -356,7 +355,6 @@ func TestAdminPullsAnotherShardThroughItsLeader(t *testing.T) {
 	})
 }
 
-// testbook-7
 func TestPullThroughAnyCoordinatorCoversAnEdgeThatReachesOnlyItsLeader(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startShardWithUnreachedFollowers(t)

@@ -111,7 +111,7 @@ func TestRestoreKeepsAnswersPartialUntilTheRosterIsConfirmed(t *testing.T) {
 		c.activate()
 
 		c.endEpoch(firstEpoch+2, midEpoch)
-		c.expectUnconfirmed(firstEpoch) // record-11: a lost join can apply to an epoch before the backup.
+		c.expectUnconfirmed(firstEpoch) // A lost join can apply to an epoch before the backup.
 		c.expectUnconfirmed(firstEpoch + 2)
 		if added := node.enroll("fra-4")[0]; added.EdgeID == lost.EdgeID {
 			t.Errorf("a new edge has the lost edge's ID %d", lost.EdgeID)

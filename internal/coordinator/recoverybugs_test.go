@@ -59,7 +59,6 @@ func (c *testCluster) expectMinuteCount(request query.Request, expected float64)
 	})
 }
 
-// testoperator-7.
 func TestRepeatedMapCoversEpochsAfterTheRetention(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 30*time.Second, 1)

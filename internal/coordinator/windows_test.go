@@ -73,7 +73,6 @@ func (e *testEdge) openStandingStream(node *testNode) (ingestpb.Ingest_ReportCli
 	return stream, message, err
 }
 
-// testbook-5
 func TestWindowRuleFiresWhileTwoLeadersCannotReachEachOther(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1, 3)
@@ -122,7 +121,6 @@ func TestWindowRuleHasAnErrorWhileOnlyAFollowerOfItsShardReplies(t *testing.T) {
 	})
 }
 
-// testbook-6
 func TestQueriesOutlastARestartWithoutTheFirstShardUntilTheirRemoval(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, 0, 1, 1)

@@ -216,7 +216,7 @@ func TestReadCSVRefusesRowsAboveTheHeader(t *testing.T) {
 	}
 }
 
-// guards-1: a name was stored in a form that Decode normalized to another customer's.
+// A name was stored in a form that Decode normalized to another customer's.
 func TestJoinerAfterNoBreakSpaceNamesTheSameCustomer(t *testing.T) {
 	first := readMap(t, "prefix,customer\n203.0.113.0/24,Acme\n192.0.2.0/24,Acme\u00a0\u200c\n", nil)
 	if actual := first.ListNames(); !slices.Equal(actual, []string{"Acme"}) {

@@ -176,7 +176,7 @@ func TestInvalidPortRowsAreRefused(t *testing.T) {
 	}
 }
 
-// testcuts-1: the copy ends before the protocol, and the map has no row with a protocol.
+// The copy ends before the protocol, and the map has no row with a protocol.
 func TestPacketWithoutProtocolAndPortIsUndecidedAtSharedAddress(t *testing.T) {
 	customers := readMap(t, "2001:db8:aa::/48,host\n2001:db8:aa::1/128,web,443", nil)
 	addresses := []traffic.Address{traffic.AddressFrom(netip.MustParseAddr("2001:db8:aa::1")), traffic.AddressFrom(netip.MustParseAddr("2001:db8:aa::2"))}

@@ -19,7 +19,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// core-6. A pipe stands for a file on a disk that hangs: the stored configuration, or the request of a join.
+// A pipe stands for a file on a disk that hangs: the stored configuration, or the request of a join.
 func TestKnownBugStartWaitsForADiskThatHangs(t *testing.T) {
 	for _, fileName := range []string{"configuration", "join.yaml"} {
 		t.Run(fileName, func(t *testing.T) {

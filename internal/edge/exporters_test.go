@@ -83,7 +83,7 @@ func TestEdgeRestoresExportersBeforeItReplacesThem(t *testing.T) {
 	})
 }
 
-// testcore-7: the clock is confirmed at first, or no coordinator answers. An exporter is first heard in epoch 3.
+// The clock is confirmed at first, or no coordinator answers. An exporter is first heard in epoch 3.
 func TestEdgeHoldsSummariesUntilItHasItsExporters(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		runFixture(t, func(_ *testing.T, f *fixture) {

@@ -31,7 +31,6 @@ func (h *joiningHost) expectRepeatedJoin() {
 	})
 }
 
-// testadmin-1
 func TestHostRepeatsALostJoinAndDeliversItsSpool(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.loseJoin(time.Hour)
@@ -63,7 +62,6 @@ func TestRepeatedJoinStatesTheAgeOfTheFirstAttempt(t *testing.T) {
 	})
 }
 
-// testrejoin-1
 func TestLeavingHostRepeatsALostJoin(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.loseJoin(time.Hour)
@@ -146,7 +144,6 @@ func TestHostWhoseEdgeMayBePrunedJoinsAsANewEdge(t *testing.T) {
 	})
 }
 
-// testadmin-4
 func TestJoinDialsTheLearnedAddresses(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.change(func() {

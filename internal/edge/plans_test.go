@@ -19,7 +19,6 @@ func encodePlan(weight, edgeSampleRate float64) []byte {
 	return plan.Encode(allocator.Version{Term: 1})
 }
 
-// fleet-9
 func TestDeclaredStartCountsAtAPlannedRate(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.start()
@@ -46,7 +45,6 @@ func TestDeclaredStartWithoutAPlanIsCovered(t *testing.T) {
 	})
 }
 
-// fleet-22
 func TestRestartedEdgeKeepsItsPlan(t *testing.T) {
 	for isDamaged, expected := range map[bool]float64{false: 128, true: allocator.NewBuiltInPlan().Weight} {
 		runFixture(t, func(t *testing.T, f *fixture) {
@@ -68,7 +66,7 @@ func TestRestartedEdgeKeepsItsPlan(t *testing.T) {
 	}
 }
 
-// testalloc-1: the leader after a move or a rejoin has none of the edge's earlier summaries.
+// The leader after a move or a rejoin has none of the edge's earlier summaries.
 func TestEdgeReportsItsPeakToEachNewLeader(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const packetCount = 50_000

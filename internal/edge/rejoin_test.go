@@ -55,7 +55,6 @@ func (h *joiningHost) expectLastJoin(expected traffic.Epoch) {
 	}
 }
 
-// fleet-2
 func TestRemovedHostJoinsAgain(t *testing.T) {
 	for name, test := range map[string]struct {
 		interrupt     func(*joiningHost)
@@ -128,7 +127,7 @@ func (h *joiningHost) expectFailedStart() {
 	}
 }
 
-// fleet-20. A dangling link stands for a data directory that cannot be created.
+// A dangling link stands for a data directory that cannot be created.
 func TestHostThatCannotStoreACredentialIsKnown(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.config.DataDirectory = filepath.Join(t.TempDir(), "data")
@@ -145,7 +144,6 @@ func TestHostThatCannotStoreACredentialIsKnown(t *testing.T) {
 	})
 }
 
-// testclients-3
 func TestStartThatFailsOnTheLockDatesTheJoin(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		lock := flock.New(filepath.Join(h.config.DataDirectory, "lock"))
@@ -186,7 +184,6 @@ func (h *joiningHost) expectJoins(expected ...[2]int64) {
 	}
 }
 
-// testroster-1
 func TestRemovedHostIsExpectedFromItsFailedStart(t *testing.T) {
 	for name, isAnnounced := range map[string]bool{"at once": true, "after a start, if the first reached no coordinator": false} {
 		t.Run(name, func(t *testing.T) {
@@ -216,7 +213,6 @@ func TestRemovedHostIsExpectedFromItsFailedStart(t *testing.T) {
 	}
 }
 
-// testroster-1
 func TestOfflineFailedStartsOfARemovedHostOutlastARestart(t *testing.T) {
 	for name, test := range map[string]struct {
 		endEpoch                traffic.Epoch
@@ -263,7 +259,6 @@ func TestOfflineFailedStartsOfARemovedHostOutlastARestart(t *testing.T) {
 	}
 }
 
-// testroster-2, testroster-4
 func TestRemovedHostIsMissingInTheEpochsOfItsSpool(t *testing.T) {
 	for name, test := range map[string]struct {
 		endEpoch      traffic.Epoch
@@ -299,7 +294,6 @@ func TestRemovedHostIsMissingInTheEpochsOfItsSpool(t *testing.T) {
 	}
 }
 
-// testthird-1, testthird-2, testprune-2
 func TestLostEpochsWaitForTheJoinAndNameTheRemovedEdge(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.start()
@@ -335,7 +329,6 @@ func TestLostEpochsWaitForTheJoinAndNameTheRemovedEdge(t *testing.T) {
 	})
 }
 
-// testroster-7
 func TestStartThatFailsBeforeALeaveDoesNotDateTheNextJoin(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.start()
@@ -361,7 +354,7 @@ func (f *fixture) formatJoinID(tokenHash []byte) string {
 	return ""
 }
 
-// testops-3. A directory with a file stands for a file on a read-only disk, since neither can be deleted.
+// A directory with a file stands for a file on a read-only disk, since neither can be deleted.
 func TestJoinedEdgeStartsIfItCannotDeleteAFile(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		testkit.RequireNoError(t, os.MkdirAll(filepath.Join(h.config.DataDirectory, "start.yaml", "file"), 0o700))

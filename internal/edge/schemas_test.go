@@ -14,7 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
-// testtools-3: a restored leader sent the backup's customer map, and edges returned to it.
+// A restored leader sent the backup's customer map, and edges returned to it.
 func TestUnconfirmedConfigurationRetainsALaterCustomerMap(t *testing.T) {
 	type datedMap struct {
 		firstEpoch int64
@@ -67,7 +67,7 @@ func (l *recordingLink) SetAddresses(addresses []string) { l.addresses = address
 
 func (l *recordingLink) SetLookupAddresses([]string) {}
 
-// testwire-5: the write of one configuration delayed the addresses of the next.
+// The write of one configuration delayed the addresses of the next.
 func TestAddressesChangeWhileAWriteHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory, isResponsive := t.TempDir(), make(chan struct{})
@@ -91,7 +91,7 @@ func TestAddressesChangeWhileAWriteHangs(t *testing.T) {
 	})
 }
 
-// core-6: the write of a new customer map delayed its use.
+// The write of a new customer map delayed its use.
 func TestCustomerMapChangesWhileAWriteHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory, isResponsive := t.TempDir(), make(chan struct{})

@@ -45,7 +45,6 @@ func TestHostWhoseEdgeCannotStartIsMissing(t *testing.T) {
 	testkit.WaitUntil(t, func() error { return c.checkOutput(0, "complete: 2 of 2 edges", "status") })
 }
 
-// testops-2
 func TestHostWhoseConfigurationIsRefusedIsMissingUntilItLeaves(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

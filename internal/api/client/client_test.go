@@ -182,7 +182,6 @@ func TestUnconfirmedShardIsNotTriedOnOtherCoordinators(t *testing.T) {
 	}
 }
 
-// testadmin-9
 func TestStatusPrefersACoordinatorThatKnowsItsMembers(t *testing.T) {
 	var urls []string
 	for _, reply := range []string{`{"name": "a", "shards": [{}]}`, `{"name": "b", "shards": [{"coordinators": [{"name": "b"}]}]}`} {

@@ -132,7 +132,6 @@ func TestEnrollLosesNoCredentialWithTheReply(t *testing.T) {
 	}
 }
 
-// testadmin-3
 func TestTokenOfAMovedCredentialIsNeverIssuedAgain(t *testing.T) {
 	for _, isRotation := range []bool{true, false} {
 		server, directory := &rosterServer{}, t.TempDir()
@@ -159,7 +158,6 @@ func TestTokenOfAMovedCredentialIsNeverIssuedAgain(t *testing.T) {
 	}
 }
 
-// testfilters-5
 func TestInterruptedEnrollmentRevivesNoTokenOfARemovedEdge(t *testing.T) {
 	directory := t.TempDir()
 	// The directory appears after the call has looked for a file, and fails the write of that credential.
@@ -190,7 +188,6 @@ func TestEnrollOverwritesNoOtherFile(t *testing.T) {
 	}
 }
 
-// fleet-17
 func TestEnrollReportsDirectionsThatAnEdgeKeeps(t *testing.T) {
 	server := &rosterServer{}
 	directory := t.TempDir()

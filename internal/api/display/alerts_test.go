@@ -9,7 +9,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// testfeeds-4
 func TestEveryFormMarksTheRateOfALossAlert(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	alerts := []alert.Alert{{Rule: "Flood", Key: "acme", Since: now, NoticedAt: now, LossEdges: []string{"fra-1", "fra-2"}}}

@@ -186,7 +186,6 @@ func TestUnknownCustomerIsMarkedInEveryFormat(t *testing.T) {
 	}
 }
 
-// testfeeds-6
 func TestTotalsMarkAnUnknownCustomer(t *testing.T) {
 	answer := &query.Answer{Dimension: traffic.NamedDimension{Dimension: traffic.Customer}, Results: []query.Result{{Key: "acmee", IsUnknown: true}}}
 	for format, expected := range map[Format]string{Table: unknownKeyNote, CSV: "unknown_key\nacmee,0,0,0,customer,,false,true\n"} {

@@ -238,7 +238,6 @@ func (b steadyBackend) Query(_ context.Context, request query.Request) (*query.A
 	return answer, nil
 }
 
-// testledger-11
 func TestSamplingGivesFewAnswersAFalseTrend(t *testing.T) {
 	const answerCount = 200
 	for name, request := range map[string]query.Request{"100 rows": {}, "10 rows": {Limit: 10}, "20 named keys": {Keys: strings.Fields(strings.Repeat("key ", 20))}} {
@@ -284,7 +283,6 @@ func (b splitBackend) Query(_ context.Context, request query.Request) (*query.An
 	return answer, nil
 }
 
-// testdates-1
 func TestChangesStateWhatASplitPrefixCanHide(t *testing.T) {
 	for _, isUnranked := range []bool{false, true} {
 		changes, err := report.FindChanges(t.Context(), splitBackend{isUnranked: isUnranked}, report.ChangesRequest{Request: query.Request{Epoch: new(traffic.Epoch(2))}})
@@ -305,7 +303,6 @@ func (b splitFloodBackend) Query(ctx context.Context, request query.Request) (*q
 	return answer, err
 }
 
-// testranks-2
 func TestFullChangesStateThatASplitPrefixCanReplaceTheirRow(t *testing.T) {
 	changes, err := report.FindChanges(t.Context(), splitFloodBackend{}, report.ChangesRequest{Request: query.Request{Epoch: new(traffic.Epoch(2)), Limit: 1}})
 	if err != nil || len(changes.Results) != 1 || changes.MaxOmittedDifference != 500 {

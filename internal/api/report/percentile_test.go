@@ -97,7 +97,7 @@ func TestPercentileOfYoungClusterRanksItsFirstStepAndIgnoresEarlierTime(t *testi
 	}
 }
 
-// testledger-3. Step 100 is in progress.
+// Step 100 is in progress.
 func TestStepWithoutAnEdgeIsASampleOfZero(t *testing.T) {
 	backend := rampBackend{firstEpoch: 90 * stepEpochCount, emptySteps: []int{94, 95, 97, 99, 100}}
 	request := query.Request{Keys: []string{"acme"}, Start: traffic.Epoch(94 * stepEpochCount).Start(), End: traffic.Epoch(200 * stepEpochCount).Start()}

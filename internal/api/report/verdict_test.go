@@ -93,7 +93,6 @@ func (b watchingBackend) FindContract(context.Context, traffic.Epoch) (contract.
 	return contract.Contract{Watches: b.watches}, nil
 }
 
-// guards-13 and page-15
 func TestWatchThatCannotBeCheckedIsUnknown(t *testing.T) {
 	backend := watchingBackend{apitest.NewBackend(t), []contract.Watch{
 		{Dimension: traffic.SrcPrefix, Key: "192.0.2.0/25", RelativeError: 0.1},
@@ -109,7 +108,6 @@ func TestWatchThatCannotBeCheckedIsUnknown(t *testing.T) {
 	}
 }
 
-// page-15
 func TestDirectionWithoutEdgesHasTheSharedBudgetsVerdict(t *testing.T) {
 	fleet := api.FleetView{Epoch: apitest.LastEpoch, SampleRateBudget: 1e9, Timeline: []api.RegionLoad{{}}}
 	verdict, err := report.CheckEpoch(t.Context(), watchingBackend{Backend: apitest.NewBackend(t)}, fleet, report.VerdictOptions{Direction: traffic.Egress, IsNewest: true})

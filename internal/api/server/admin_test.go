@@ -49,7 +49,6 @@ func TestInvalidChangesNeverReachTheCluster(t *testing.T) {
 		{"POST /edges/remove", `["a"] ["b"]`, 400, "continues"},
 		{"POST /edges/remove", `["a"` + strings.Repeat(`,"a"`, api.MaxEdgeBatchSize) + "]", 400, "5001 edges"},
 		{"PUT /contract", strings.Replace(string(defaultContract), "0.05", "2", 1), 400, "fleet.relative_error is 2"},
-		// testfeeds-5
 		{"PUT /contract", `{"fleet": {"relative_error": 0.1}}`, 400, "budgets, edge, fleet.min_packets, fleet.min_share, region, watches"},
 		{"PUT /contract", "null", 400, "lacks"},
 		{"POST /regions/move", `{"regions": ["fra"]}`, 400, "properties shard"},

@@ -6,7 +6,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 )
 
-// testscans-4
 func TestRegionWithoutARowIsPartialIfTheRosterIsUnconfirmed(t *testing.T) {
 	for _, isUnconfirmed := range []bool{false, true} {
 		view := api.FleetView{Epoch: 2}

@@ -113,7 +113,7 @@ func (b stalledBackend) Query(context.Context, query.Request) (*query.Answer, er
 	return nil, query.ErrUnavailable
 }
 
-// alerts-11: the absence of sketchmon_alert_errors must mean an outage of the first shard, and of no other.
+// The absence of sketchmon_alert_errors must mean an outage of the first shard, and of no other.
 func TestSlowAnswersDelayNoMetricOfTheAlerts(t *testing.T) {
 	backend := stalledBackend{Backend: apitest.NewBackend(t, "0,60000,fra-1,fra,10.0.0.1,acme,443,600,64"), t: t, isLoaded: make(chan struct{})}
 	server := apitest.Serve(t, server.Options{Backend: backend, Alerts: apitest.NewAlertManager(backend, backend), AnonymousReads: true})

@@ -77,7 +77,6 @@ func (b emptiedBackend) Query(ctx context.Context, request query.Request) (*quer
 	return b.Backend.Query(ctx, request)
 }
 
-// testjournal-2
 func TestEarlierTimesAreAnsweredAfterTheLastEdgeHasLeft(t *testing.T) {
 	caller := apitest.NewCaller(t, apitest.Serve(t, server.Options{Backend: emptiedBackend{apitest.NewBackend(t)}, AnonymousReads: true}).URL, "")
 	for _, target := range []string{

@@ -116,7 +116,6 @@ func TestPausedAlertsViewHasAnEarlierFiringOfAKey(t *testing.T) {
 	p.Expect(webtest.FindElement(".panel", "as of this epoch") + `?.querySelector("tbody").innerText.match(/^Firing.*443.*00:00:10\s*$/s)`)
 }
 
-// testfeeds-4
 func TestHistoryMarksALossAlert(t *testing.T) {
 	loss := newFloodAlert("443", 1)
 	loss.ID, loss.ResolvedAt, loss.Resolution, loss.LossEdges = "0000000010-000000000001", traffic.Epoch(3).End(), alert.Cleared, []string{"fra-1"}

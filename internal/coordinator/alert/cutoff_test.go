@@ -17,7 +17,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testcuts-2: a flood to 2001:db8::1 ends, and packets whose copies lack the protocol continue.
+// A flood to 2001:db8::1 ends, and packets whose copies lack the protocol continue.
 func TestCutOffPacketsKeepOnlyTheAlertOfTheirKeyFiring(t *testing.T) {
 	const sampleCount = 3 * fleetThreshold * 10 * fleetProbability / fleetEdgeCount
 	for address, isExpectedToFire := range map[string]bool{"2001:db8::1": true, "2001:db8::2": false} {
@@ -81,7 +81,6 @@ func evaluateUndecidedFlood(t *testing.T, dimensions []traffic.Dimension) alert.
 	return f.readState()
 }
 
-// testcuts-3
 func TestCutOffFloodToSharedAddressGivesOnlyItsCustomersAnError(t *testing.T) {
 	if state := evaluateUndecidedFlood(t, traffic.DefaultDimensions()); len(state.Alerts) != 0 || state.Evaluations["own"].Error != "" || !strings.Contains(state.Evaluations["guest"].Error, "cut off") {
 		t.Errorf("the state is %+v, expected no alert, and an error only for guest", state)

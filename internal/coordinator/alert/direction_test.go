@@ -8,7 +8,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testlate-2
 func TestDirectionErrorNamesAnEdgeThatMayCountIt(t *testing.T) {
 	rule := portRule
 	rule.Direction = traffic.Egress

@@ -321,7 +321,7 @@ func TestAlertClearsOnTheBoundOfSeveralCoarseEpochs(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, K33, and fails once that is fixed.
+// This test shows an open bug, and fails once that is fixed.
 func TestExpectedFailureAlertClearsWhileItsFloodIsOnAMissingEdge(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
 	// The flood moves from edge 0 to edge 1, which is cut off.

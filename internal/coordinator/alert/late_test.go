@@ -59,7 +59,7 @@ func TestFloodDuringAPartitionIsNotifiedLate(t *testing.T) {
 	}
 }
 
-// testfollow-3: the first late summary stands for that of another shard, which a restore then loses.
+// The first late summary stands for that of another shard, which a restore then loses.
 func TestFloodIsNotifiedLateAfterItsEpochHasLostSummaries(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
 	calm, cutOff := newEdgeEpoch(0, 0), newEdgeEpoch(0, missing)
@@ -184,7 +184,6 @@ func TestPulsesDoNotSatisfyFor(t *testing.T) {
 	}
 }
 
-// K35
 func TestPulsesDoNotSatisfyForAboveAMinute(t *testing.T) {
 	const hold = 90 * time.Second
 	f := newDetectorFleet(t, 0, time.Second, hold)
@@ -210,7 +209,6 @@ func (f *detectorFleet) sendPulses(factor float64) {
 	}
 }
 
-// testfloods-2
 func TestPulsesOverOrdinaryTrafficDoNotSatisfyFor(t *testing.T) {
 	for _, idleEdgeCount := range []int{0, fleetEdgeCount - 1} {
 		f := newDetectorFleet(t, 0, time.Second, 30*time.Second)
@@ -235,7 +233,6 @@ func TestFloodJustOverTheThresholdSatisfiesFor(t *testing.T) {
 	}
 }
 
-// testdates-2
 func TestShardThatIsAbsentForHalfAnHourGivesTheRuleAnError(t *testing.T) {
 	cutOff := newEdgeEpoch(0, missing)
 	cutOff.missingReason = traffic.ReasonShardUnreachable
@@ -294,7 +291,7 @@ func (f *pullingFleet) runLeader(manager *alert.Manager, revisions alert.ShardRe
 	}
 }
 
-// testlast-3: the revision of an epoch also rises with the summaries of other scopes.
+// The revision of an epoch also rises with the summaries of other scopes.
 func TestEpochBeyondAPullIsAnErrorOnlyIfItsScopeHasGainedASummary(t *testing.T) {
 	for _, hasLateSummary := range []bool{false, true} {
 		f := newPullingFleet(t)

@@ -62,7 +62,6 @@ func (c *cluster) deliverSecondMinute(rates ...float64) {
 	c.passMinutes(2, newEdgeEpoch(0))
 }
 
-// K32
 func TestFloodThatArrivesAfterHalfAnHourFiresOnce(t *testing.T) {
 	c := startMinuteCluster(t, portRule, newEdgeEpoch(missing))
 	c.passMinutes(60, newEdgeEpoch(0))
@@ -222,7 +221,7 @@ func TestLimitRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
 	}
 }
 
-// K32. This test shows an open bug, and fails once that is fixed.
+// This test shows an open bug, and fails once that is fixed.
 func TestLimitFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour(t *testing.T) {
 	heldRule, edgeRule := portRule, portRule
 	heldRule.For, edgeRule.Edge = alert.Duration(10*time.Second), "0"

@@ -10,7 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// K33: a restore lost the last summary of the flood's edge, which then counted as an edge that had carried nothing.
+// A restore lost the last summary of the flood's edge, which then counted as an edge that had carried nothing.
 func TestAlertOutlastsARestoreThatErasesItsCarrier(t *testing.T) {
 	t.Run("pushed", func(t *testing.T) { checkAlertOutlastsRestore(t, false) })
 	t.Run("pulled", func(t *testing.T) { checkAlertOutlastsRestore(t, true) })
@@ -48,7 +48,7 @@ func (q failedPullQuerier) Query(ctx context.Context, request query.Request) (*q
 	return answer, nil
 }
 
-// K33: edge 2 fails the pull of the flood's epoch. The absent edge 1 holds the alert only if that epoch has had its summary.
+// Edge 2 fails the pull of the flood's epoch. The absent edge 1 holds the alert only if that epoch has had its summary.
 func TestPulledAlertOutlastsARestoreIfAnEdgeFailsThePull(t *testing.T) {
 	newPulledEpoch := func(reason traffic.Reason, rates ...float64) epochData {
 		data := newEdgeEpoch(rates...)

@@ -22,7 +22,7 @@ func setRevisions(data epochData, revisions alert.ShardRevisions) epochData {
 	return data
 }
 
-// testfollow-3: the sum of the revisions is the same before and after the flood's arrival.
+// The sum of the revisions is the same before and after the flood's arrival.
 func TestFloodIsNotifiedLateIfAnotherShardStopsInTheSameStep(t *testing.T) {
 	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
 	calm := newEdgeEpoch(0, 0)
@@ -31,7 +31,7 @@ func TestFloodIsNotifiedLateIfAnotherShardStopsInTheSameStep(t *testing.T) {
 	c.expectLateAlert(1, 1)
 }
 
-// testtail-1: shard 0 deletes the epoch while the shards 1 and 2 are down. They return one after the other.
+// Shard 0 deletes the epoch while the shards 1 and 2 are down. They return one after the other.
 func TestExpiredEpochOfAReturningShardIsAnErrorOnlyIfItHasGainedASummary(t *testing.T) {
 	for revision, isExpected := range map[uint64]bool{1: false, 2: true} {
 		c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
@@ -99,7 +99,7 @@ func (f samplelessFleet) Query(ctx context.Context, request query.Request) (*que
 	return answer, err
 }
 
-// testbook-2: the edge has restarted or left after it delivered its spool.
+// The edge has restarted or left after it delivered its spool.
 func TestLateEdgeWithoutSamplesIsAnErrorOnlyIfItsTotalCouldFireTheRule(t *testing.T) {
 	for reason, stepCount := range map[traffic.Reason]int{pull.ReasonNotRetained: 10, pull.ReasonUnreachable: 13 * 60} {
 		for _, factor := range []float64{0.5, 2} {
@@ -115,7 +115,7 @@ func TestLateEdgeWithoutSamplesIsAnErrorOnlyIfItsTotalCouldFireTheRule(t *testin
 	}
 }
 
-// testbook-2: the edge has restarted between its summary and its table.
+// The edge has restarted between its summary and its table.
 func TestEdgeWithoutSamplesInTheNewestEpochIsAnErrorOnlyIfItsTotalCouldFireTheRule(t *testing.T) {
 	for _, factor := range []float64{0.5, 2} {
 		f := newPullingFleet(t)
@@ -127,7 +127,7 @@ func TestEdgeWithoutSamplesInTheNewestEpochIsAnErrorOnlyIfItsTotalCouldFireTheRu
 	}
 }
 
-// testscans-2: shard 1 misses one step, as in an election.
+// Shard 1 misses one step, as in an election.
 func TestReturningShardAppliesALoweredThresholdOnlyIfItHasGainedASummary(t *testing.T) {
 	for revision, expectedFiringCount := range map[uint64]int{1: 0, 2: 1} {
 		rule := portRule
@@ -145,7 +145,7 @@ func TestReturningShardAppliesALoweredThresholdOnlyIfItHasGainedASummary(t *test
 	}
 }
 
-// testscans-5: the edge has restarted after it sent its table, which has no key of the rule.
+// The edge has restarted after it sent its table, which has no key of the rule.
 func TestEdgeWithoutSamplesIsNoErrorIfItsTableIsCalm(t *testing.T) {
 	f := newPullingFleet(t)
 	f.runNewLeader(alert.ShardRevisions{0: 1})

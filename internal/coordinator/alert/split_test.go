@@ -34,7 +34,6 @@ func (q splitQuerier) Query(ctx context.Context, request query.Request) (*query.
 	return answer, nil
 }
 
-// testdates-1
 func TestRuleStatesWhatASplitPrefixLeavesUncertain(t *testing.T) {
 	for _, test := range []struct {
 		key             string
@@ -65,7 +64,6 @@ func TestRuleStatesWhatASplitPrefixLeavesUncertain(t *testing.T) {
 	}
 }
 
-// testranks-3
 func TestLateFloodFromASplitPrefixGivesItsRuleAnError(t *testing.T) {
 	rule := alert.Rule{Name: "System", Dimension: traffic.SrcASN, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: 100}}
 	for name, deliver := range map[string]func(epochData) *cluster{

@@ -395,7 +395,6 @@ func TestUnsupportedEdgeOfTwoShardsCountsOnce(t *testing.T) {
 	}
 }
 
-// testrules-3
 func TestSteadyFloodOnOneEdgeDoesNotRestartFor(t *testing.T) {
 	const hold = 90 * time.Second
 	for seed, factor := range []float64{1.15, 1.2, 1.25, 1.3} {

@@ -67,7 +67,7 @@ func TestUndecidedPacketsOfATableHoldBackOnlyTheirPossibleCustomers(t *testing.T
 	}
 }
 
-// testfeeds-2 and testcapture-1: a flood whose copies lack a field gives the rules on that field an error, and no loss alert.
+// A flood whose copies lack a field gives the rules on that field an error, and no loss alert.
 func TestAboveRuleNamesTheCutOffPacketsThatMayHideAFlood(t *testing.T) {
 	for _, cutOffCount := range []uint64{1, 1e6} {
 		f := newDetectorFleet(t, 0, 0, 0)

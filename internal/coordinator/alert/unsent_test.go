@@ -22,7 +22,6 @@ func (c *cluster) stepInOutage(epochs ...epochData) {
 	}
 }
 
-// testfeeds-1
 func TestFloodThatEndsWhileAlertmanagerIsDownIsNotifiedLate(t *testing.T) {
 	var isDown atomic.Bool
 	address, readActiveCount := startReceiver(t, &isDown)
@@ -153,7 +152,7 @@ func startNotifiedCluster(t *testing.T) (c *cluster, isDown *atomic.Bool, readAc
 	return c, isDown, readActiveCount
 }
 
-// testlate-1: Alertmanager notifies only of labels that it has not notified as firing.
+// Alertmanager notifies only of labels that it has not notified as firing.
 func TestFloodsInAnOutageGetOneAlertBesideADeliveredLateOne(t *testing.T) {
 	c, isDown, readActiveCount := startNotifiedCluster(t)
 	deliveredLabels := c.loadState().Alerts[0].Labels
@@ -188,7 +187,7 @@ func TestLateAlertThatIsRenewedInAnOutageAwaitsItsDelivery(t *testing.T) {
 	}
 }
 
-// testbook-4: the leader changes between the step that clears the alert and the one that repeats it.
+// The leader changes between the step that clears the alert and the one that repeats it.
 func TestNewLeaderRepeatsAnUnsentAlertWithTheRateAtWhichItFired(t *testing.T) {
 	var isDown atomic.Bool
 	address, _ := startReceiver(t, &isDown)
@@ -208,7 +207,7 @@ func TestNewLeaderRepeatsAnUnsentAlertWithTheRateAtWhichItFired(t *testing.T) {
 	}
 }
 
-// testscans-3: no step reads the outcome of the first post before the second fails.
+// No step reads the outcome of the first post before the second fails.
 func TestDeliveredFiringIsNotRepeatedIfTheNextPostFails(t *testing.T) {
 	var isDown atomic.Bool
 	address, _ := startReceiver(t, &isDown)

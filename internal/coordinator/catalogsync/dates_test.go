@@ -9,7 +9,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testledger-6
 func TestGapsOfAnotherEdgeOfTheNameAreNotCounted(t *testing.T) {
 	current := catalog.New()
 	testkit.RequireNoError(t, current.Apply(catalog.Change{Version: 1, FirstEpoch: 100, AddedEdges: []catalog.Edge{{Edge: traffic.Edge{ID: 1, Name: "web"}}}}))

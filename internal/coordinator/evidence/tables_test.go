@@ -28,7 +28,6 @@ func drawPrefixes(period draw.Period, packetCounts map[uint64]int) []draw.Sample
 	return draw.AnswerQuery(draw.Query{{Period: period, SampleCount: 10_000}}, source, rand.New(rand.NewPCG(1, 1))).Results[0].Samples
 }
 
-// testdates-1
 func TestSystemsAllowForASplitPrefix(t *testing.T) {
 	// System 2 owns a quarter of the prefix with index 1, and all of that with index 4.
 	data := geotest.Build(t, geotest.Record{Network: "0.0.0.0/22", ASN: 1}, geotest.Record{Network: "0.0.1.0/26", ASN: 2}, geotest.Record{Network: "0.0.4.0/24", ASN: 2})

@@ -82,7 +82,7 @@ func TestDelayedMapOfARecordWithoutADigestIsMismatched(t *testing.T) {
 	f.expectTotal(f.progress.Range, query.Request{Dimension: traffic.Customer}, 7, traffic.ReasonConfigurationMismatch)
 }
 
-// testqueries-2: edge c moves between two other regions within the minute, whose epochs are therefore kept.
+// Edge c moves between two other regions within the minute, whose epochs are therefore kept.
 func TestKeptEpochCountsLateSummaries(t *testing.T) {
 	f := newLateFixture(t)
 	minute := FindMinute(firstHour)

@@ -79,7 +79,6 @@ func (f *lateFixture) expectExact(epochs Range, request query.Request) (coveredC
 
 func TestLateSummariesAreCountedOnceAtEveryResolution(t *testing.T) { checkLateSummaries(t, false) }
 
-// K7.
 func TestCompactedLateSummariesAreCountedOnce(t *testing.T) { checkLateSummaries(t, true) }
 
 func checkLateSummaries(t *testing.T, compacts bool) {
@@ -285,7 +284,6 @@ func TestRefilledEpochDoesNotRereadEveryLaterEpoch(t *testing.T) {
 	}
 }
 
-// testfinal-1
 func TestGapThatLateSummariesLeaveHasItsOwnReason(t *testing.T) {
 	f := newLateFixture(t)
 	// Edge b counts no egress, and lacks two summaries at the start of a minute.

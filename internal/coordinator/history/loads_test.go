@@ -7,7 +7,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testalloc-4
 func TestShardLoadOmitsTheMeanOfAPartlyCountedMinute(t *testing.T) {
 	f := newFixture(t)
 	secondMinute := findPeriod(minuteLevel, firstEpoch).end()

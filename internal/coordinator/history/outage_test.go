@@ -44,7 +44,7 @@ func (f *fixture) recordOutage() (commandCount int) {
 	return commandCount
 }
 
-// testadmin-6: each epoch of an outage took a command.
+// Each epoch of an outage took a command.
 func TestEpochsWithoutSummariesShareACommand(t *testing.T) {
 	f := newFixture(t)
 	if commandCount := f.recordOutage(); commandCount != 5 {
@@ -92,7 +92,7 @@ func (f *fixture) requireCoverage(epochs Range, coveredCount int) {
 	}
 }
 
-// testadmin-6: a range counted no new summary until every epoch of an outage had its tables.
+// A range counted no new summary until every epoch of an outage had its tables.
 func TestNewEpochsAreCountedBeforeAnOutageIsRecorded(t *testing.T) {
 	const newCount = 8
 	f, newEpochs := newOutageFixture(t, 5*maxEmptyEpochCount, newCount)

@@ -90,7 +90,6 @@ func TestReportsExpireAfterTheirOwnRetention(t *testing.T) {
 	}
 }
 
-// testledger-10
 func TestShardWithoutAWholeReportLimitsNoReports(t *testing.T) {
 	f := newCustomerFixture(t)
 	f.progress.First, f.progress.Last = firstHour, firstHour-1

@@ -14,7 +14,6 @@ import (
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
-// testbook-6
 func TestPolledQueriesOutlastAnOutageAndOverrideStoredOnes(t *testing.T) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	testkit.RequireNoError(t, err)

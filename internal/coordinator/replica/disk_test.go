@@ -199,7 +199,7 @@ func TestCorruptionWhileRunningStopsTheMember(t *testing.T) {
 	}
 }
 
-// testledger-7: the entries of a corrupt block were replayed as empty ones.
+// The entries of a corrupt block were replayed as empty ones.
 func TestCorruptLogEntryIsNotSkipped(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, defaultLimits)

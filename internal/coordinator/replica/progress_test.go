@@ -44,7 +44,7 @@ func TestFollowerWithAStalledDiskIsLagging(t *testing.T) {
 	})
 }
 
-// testlinks-5. A link of 40 kB/s needs 26 s for a command of 1 MiB. A follower's command crosses it twice.
+// A link of 40 kB/s needs 26 s for a command of 1 MiB. A follower's command crosses it twice.
 func TestProposalTimeoutGrowsWithTheCommand(t *testing.T) {
 	t.Parallel()
 	t.Run("leader", func(t *testing.T) {

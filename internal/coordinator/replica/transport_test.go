@@ -48,7 +48,7 @@ func TestDialIgnoresProxyInEnvironment(t *testing.T) {
 	waitUntil(t, "the connection is ready", func() bool { return connection.GetState() == connectivity.Ready })
 }
 
-// K39. TCP, TLS and HTTP/2 each take a round trip. The test runs in real time, because CI gives a package with
+// TCP, TLS and HTTP/2 each take a round trip. The test runs in real time, because CI gives a package with
 // virtual time one processor under the race detector, which is too little for this one.
 func TestConnectionOpensOnSlowLink(t *testing.T) {
 	t.Parallel()
@@ -118,7 +118,7 @@ func (c observedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// testreplica-2. An append and a snapshot each take 15 s, which exceeds keepaliveTime plus keepaliveTimeout.
+// An append and a snapshot each take 15 s, which exceeds keepaliveTime plus keepaliveTimeout.
 func TestSlowTransferOutlastsTheKeepaliveTimeout(t *testing.T) {
 	t.Parallel()
 	const byteCount = 15 * 32 << 10

@@ -32,7 +32,6 @@ func TestTimeOfAPrunedRegionIsAfterTheOrigin(t *testing.T) {
 	}
 }
 
-// testprune-3
 func TestSnapshotThatDroppedNothingExcludesNoTime(t *testing.T) {
 	const prunedEpoch, firstShardPrunedEpoch = 200, 50
 	setMap := func(epoch traffic.Epoch, unmappedIDs ...uint32) catalog.Change {

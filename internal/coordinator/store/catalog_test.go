@@ -141,7 +141,6 @@ func TestCompactionBoundsChangesAndRecords(t *testing.T) {
 	}
 }
 
-// testledger-1
 func TestShardWithoutExpiredReportsKeepsRecordsForTheLongestRetention(t *testing.T) {
 	const dayEpochCount, endEpoch = 8640, 1000 * 8640
 	for ageDays, isPruned := range map[traffic.Epoch]bool{40: false, 396: false, 398: true} {
@@ -163,7 +162,6 @@ func TestShardWithoutExpiredReportsKeepsRecordsForTheLongestRetention(t *testing
 	}
 }
 
-// testprune-4
 func TestSnapshotThatFollowsStoredChangesIsPruning(t *testing.T) {
 	s := newTestStore(t, 1)
 	s.enroll(10, 0)
@@ -202,7 +200,7 @@ func encodeRollback(changes []catalog.Change, baseVersion, lostVersion uint64, c
 	return append(encodeKey(commandRollback, baseVersion, lostVersion), command[1:]...), err
 }
 
-// operator-9: a member that was behind proposed the recovery's change, and the store discarded changes that nobody had handed over.
+// A member that was behind proposed the recovery's change, and the store discarded changes that nobody had handed over.
 func TestRollbackDiscardsOnlyTheVersionThatWasHandedOver(t *testing.T) {
 	s := newTestStore(t, 1)
 	s.execute(EncodeFeatureVersion(catalog.ThirdFeatureVersion))

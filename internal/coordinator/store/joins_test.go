@@ -8,7 +8,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// fleet-15. Replicas of feature version 2 ignore the repetition.
+// Replicas of feature version 2 ignore the repetition.
 func TestEarlierRepetitionLowersAPendingJoin(t *testing.T) {
 	for featureVersion, expected := range map[int]traffic.Epoch{catalog.SecondFeatureVersion: 5, catalog.ThirdFeatureVersion: 3} {
 		s := newTestStore(t, 1)

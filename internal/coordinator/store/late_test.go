@@ -141,7 +141,6 @@ func TestCorrectedDatesExcludeNoLateSummary(t *testing.T) {
 	}
 }
 
-// K7.
 func TestFullLateStoreAcceptsAnEdgeWithinTheDay(t *testing.T) {
 	s := newLateStore(t, catalog.FeatureVersion)
 	s.expectOutcomes(t, []Summary{{1, 2, []byte{1}}, {2, 2, []byte{1}}, {2, 2, []byte{2}}, {8, 2, []byte{1}}}, Accepted, Accepted, Conflict, Accepted)

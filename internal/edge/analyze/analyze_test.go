@@ -224,7 +224,7 @@ func buildCutSFlowCapture(header []byte, records ...[]byte) []byte {
 	return inputtest.BuildCapture(0, inputtest.BuildUDPFrame("192.0.2.101", "192.0.2.200", 6343, inputtest.BuildSFlowDatagram("192.0.2.1", 1, sample.Encode())))
 }
 
-// testfeeds-2 and testcapture-1: the snapshot length of the capture cuts off the ports.
+// The snapshot length of the capture cuts off the ports.
 func TestCutOffFieldsWidenOnlyTheCountsThatReadThem(t *testing.T) {
 	frame := inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, make([]byte, 100))
 	byPort, byPrefix := query.Request{Dimension: traffic.DstPort, Keys: []string{"443"}}, query.Request{Dimension: traffic.SrcPrefix, Keys: []string{"10.0.0.0/24"}}
@@ -250,7 +250,7 @@ func TestCutOffFieldsWidenOnlyTheCountsThatReadThem(t *testing.T) {
 	}
 }
 
-// testcapture-5: without its addresses, a packet may have any key and either direction.
+// Without its addresses, a packet may have any key and either direction.
 func TestCutOffAddressesAreLoss(t *testing.T) {
 	capture := buildCutCapture(inputtest.BuildUDPFrame("2001:db8:1::1", "2001:db8::2", 443, make([]byte, 100)), 50, 162)
 	for _, localPrefixes := range [][]netip.Prefix{nil, {netip.MustParsePrefix("2001:db8:1::/48")}} {
@@ -263,7 +263,7 @@ func TestCutOffAddressesAreLoss(t *testing.T) {
 	}
 }
 
-// testcapture-2: the header ends before the tunnel's inner addresses, and an IP record has only the outer ones.
+// The header ends before the tunnel's inner addresses, and an IP record has only the outer ones.
 func TestCutOffTunnelIsLoss(t *testing.T) {
 	frame := inputtest.BuildUDPFrame("10.99.0.1", "10.0.0.1", 6081, make([]byte, 154))
 	record := inputtest.EncodeSFlowElement(3, inputtest.EncodeWords(182, 17, 0x0a630001, 0x0a000001, 50000, 6081, 0, 0))

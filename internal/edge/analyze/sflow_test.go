@@ -31,7 +31,6 @@ func buildSFlowFrames(firstSequence uint32, paths ...[3]uint32) (frames [][]byte
 	return frames
 }
 
-// inputs-19
 func TestSFlowPartsCountOnceInAnyOrder(t *testing.T) {
 	const fileHeaderBytes = 24
 	for _, firstSequence := range []uint32{1, 5000} {
@@ -57,7 +56,7 @@ func TestSFlowPartsCountOnceInAnyOrder(t *testing.T) {
 	}
 }
 
-// inputs-19: six parts in a random order, of which one may be absent.
+// Six parts in a random order, of which one may be absent.
 func TestSFlowPartsShowOnlyTheirGapsInAnyOrder(t *testing.T) {
 	const fileHeaderBytes = 24
 	bounds := []int{0, 70, 72, 73, 150, 170, 250}
@@ -92,7 +91,6 @@ func TestSFlowPartsShowOnlyTheirGapsInAnyOrder(t *testing.T) {
 	}
 }
 
-// K24
 func TestSFlowCountsEachPacketOnceWithoutDirection(t *testing.T) {
 	for name, test := range map[string]struct {
 		paths         [][3]uint32

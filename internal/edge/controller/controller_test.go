@@ -163,7 +163,7 @@ func TestEdgeAboveItsAllowanceAsksForAPlanBeforeItRaisesItsWeight(t *testing.T) 
 	}
 }
 
-// fleet-18: the plan is that of a leader that has lost the peak.
+// The plan is that of a leader that has lost the peak.
 func TestEdgeBudgetHoldsAtTheEdgesOwnPeak(t *testing.T) {
 	const peakRate = 20e6
 	previous, c := New(), New()

@@ -159,7 +159,6 @@ func TestTableOfCustomersStatesItsUndecidedSamples(t *testing.T) {
 	}
 }
 
-// testrules-3
 func TestRiseContinuesWhenItsBaselineIsRaised(t *testing.T) {
 	e := newEdge(t, standing.Query{Window: time.Second, Hold: 5 * time.Second, Threshold: threshold})
 	e.probability = 0.1
@@ -171,7 +170,7 @@ func TestRiseContinuesWhenItsBaselineIsRaised(t *testing.T) {
 	}
 }
 
-// testcapture-1: the copies of 40 packets to port 443 lack the flags, and those of 5 more lack the ports too.
+// The copies of 40 packets to port 443 lack the flags, and those of 5 more lack the ports too.
 func TestTableAllowsOnlyForCutOffSamplesThatMayMatch(t *testing.T) {
 	for expected, texts := range map[uint64]map[traffic.Dimension]string{
 		0:  {traffic.SrcPrefix: "192.0.2.0/24", traffic.TCPFlags: "syn"},

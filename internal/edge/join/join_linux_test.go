@@ -10,7 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// testunits-5. A host that may have an identity is not announced when its start fails.
+// A host that may have an identity is not announced when its start fails.
 func TestInaccessibleDirectoryGivesNoIdentity(t *testing.T) {
 	client := Client{Directory: t.TempDir()}
 	testkit.RequireNoError(t, os.Chmod(client.Directory, 0))

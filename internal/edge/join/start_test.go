@@ -41,7 +41,6 @@ func TestAgeAfterRebootIsLowerBound(t *testing.T) {
 	}
 }
 
-// testops-1
 func TestRuntimeDirectoryDatesAJoinAfterAnUnwritableDataDirectory(t *testing.T) {
 	obstacle := testkit.WriteFile(t, "file", "")
 	client := Client{Directory: filepath.Join(obstacle, "data"), RuntimeDirectory: t.TempDir()}
@@ -58,7 +57,6 @@ func TestRuntimeDirectoryDatesAJoinAfterAnUnwritableDataDirectory(t *testing.T) 
 	}
 }
 
-// testops-6
 func TestRuntimeDirectoryDatesAJoinFromAStartWithAnotherDataDirectory(t *testing.T) {
 	client := Client{Directory: t.TempDir(), RuntimeDirectory: t.TempDir()}
 	client.RecordFailedStart(100)

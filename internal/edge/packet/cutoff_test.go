@@ -10,7 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testfeeds-2: a capture that changes a field is cut off, and one with all headers is not.
+// A capture that changes a field is cut off, and one with all headers is not.
 func TestEveryCaptureThatLacksAFieldIsCutOff(t *testing.T) {
 	const frameBytes = 1500
 	cases, balancers := buildCases(), newBalancers(t)

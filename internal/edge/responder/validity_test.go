@@ -105,7 +105,7 @@ func TestThinnedRangeKeepsItsLossBesideAmbiguity(t *testing.T) {
 	}
 }
 
-// testcapture-1: the copies of 30 UDP packets of customer 1 lack the ports. 9 later fragments of customer 1 have none either.
+// The copies of 30 UDP packets of customer 1 lack the ports. 9 later fragments of customer 1 have none either.
 func TestPullAllowsOnlyForCutOffSamplesThatMayMatch(t *testing.T) {
 	memory, err := samples.NewMemory(samples.Config{}, 1, 1)
 	testkit.RequireNoError(t, err)

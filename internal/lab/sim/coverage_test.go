@@ -8,7 +8,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/lab/workload"
 )
 
-// K26. A group of one run is too small to tell 95% from 96%, so this pools the runs, and allows no deviation.
+// A group of one run is too small to tell 95% from 96%, so this pools the runs, and allows no deviation.
 func TestEachGroupOfPooledRunsHoldsTheConfidence(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes minutes under the race detector")

@@ -10,7 +10,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testroster-8
 func TestFileWithAFirstEpochHasOnlyTheKeysOfThePreviousRelease(t *testing.T) {
 	for _, firstEpoch := range []traffic.Epoch{0, 179938512} {
 		path := filepath.Join(t.TempDir(), "credential.yaml")

@@ -20,7 +20,6 @@ func (f *testFleet) replaceLeader(shard int, usesCheckpoint bool) {
 	}
 }
 
-// fleet-8
 func TestElectionsInAPartitionKeepTheBudget(t *testing.T) {
 	for _, test := range []struct {
 		name           string
@@ -52,7 +51,6 @@ func TestElectionsInAPartitionKeepTheBudget(t *testing.T) {
 	}
 }
 
-// fleet-18
 func TestCheckpointRetainsPeaksAboveTheStatedOnes(t *testing.T) {
 	config := allocator.Config{Contract: contract.Default(), Sketch: traffic.SketchKeyed, Edges: []traffic.Edge{{ID: 1, Region: "fra", PeakPacketRate: 1e6}}}
 	previous, next, now := allocator.NewDuplex(1, config), allocator.NewDuplex(2, config), firstEpoch.Start()

@@ -277,7 +277,6 @@ func TestCoarseExporterLeavesWatchedEdgeExact(t *testing.T) {
 	}
 }
 
-// fleet-11
 func TestTargetsHoldWhenASurgeWithAScaleOutEnds(t *testing.T) {
 	fleetOnly := contract.Contract{Fleet: contract.Target{RelativeError: 0.05, MinShare: 0.01, MinPackets: 100}, Budgets: contract.Default().Budgets}
 	var edges []*testEdge
@@ -293,7 +292,7 @@ func TestTargetsHoldWhenASurgeWithAScaleOutEnds(t *testing.T) {
 	f.runEpochs(1).checkTargets()
 }
 
-// fleet-9: the host's traffic is likely to be larger than that of an idle edge.
+// The host's traffic is likely to be larger than that of an idle edge.
 func TestStartingEdgeGetsTheLargestWeightThatMeetsTheTargets(t *testing.T) {
 	f := newTestFleet(t, contract.Default(), newSteadyEdges(2), 1).runEpochs(3)
 	f.edges = appendEdge(f.edges, "region-000", 0)
@@ -308,7 +307,6 @@ func TestStartingEdgeGetsTheLargestWeightThatMeetsTheTargets(t *testing.T) {
 	}
 }
 
-// testalloc-2
 func TestColdStartByJoinsKeepsTheBudget(t *testing.T) {
 	const budget, packetRate = 50_000, 500_000
 	for shardCount := 1; shardCount <= 2; shardCount++ {

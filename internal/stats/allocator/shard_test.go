@@ -116,7 +116,6 @@ func newBudgetContract(sampleRate, surgeGrowth float64) contract.Contract {
 	return fixed
 }
 
-// fleet-7
 func TestShardWithoutReportsDoesNotBlockTheOthers(t *testing.T) {
 	for silentShard := range 2 {
 		f := newTwoShardFleet(t)
@@ -147,7 +146,6 @@ func TestShardWithoutReportsDoesNotBlockTheOthers(t *testing.T) {
 	}
 }
 
-// fleet-3
 func TestGrowthKeepsTheBudgetIfTheFirstShardIsIdle(t *testing.T) {
 	edges := appendEdge(appendEdge(appendEdge(nil, "ams", 0), "fra", 100_000), "fra", 100_000)
 	f := newTestFleet(t, newBudgetContract(60_000, 3), edges, 2).runEpochs(6)
@@ -158,7 +156,6 @@ func TestGrowthKeepsTheBudgetIfTheFirstShardIsIdle(t *testing.T) {
 	f.runEpochs(1).checkBudget()
 }
 
-// fleet-12
 func TestIdleShardTakesNoBudget(t *testing.T) {
 	edges := appendEdge(appendEdge(nil, "ams", 100_000), "ams", 100_000)
 	for range 12 {
@@ -170,7 +167,6 @@ func TestIdleShardTakesNoBudget(t *testing.T) {
 	}
 }
 
-// fleet-12
 func TestIdleDirectionIsNotAssumedToHaveLoad(t *testing.T) {
 	var edges []*testEdge
 	for range 4 {

@@ -159,7 +159,6 @@ func runSmallJoins(t *testing.T, fleetContract contract.Contract, shardCount, ho
 	return f, f.measureErrors()[allocator.ScopeFleet]
 }
 
-// testrules-4
 func TestSmallJoinsKeepTheTargetsUnderTheDefaultBudget(t *testing.T) {
 	for _, test := range []struct{ shardCount, hostCount int }{{6, 3}, {1, 12}, {6, 40}} {
 		if _, multiple := runSmallJoins(t, contract.Default(), test.shardCount, test.hostCount); multiple > 1.003 {
@@ -244,7 +243,6 @@ func TestJoinsIntoASpentBudgetGetAnAllowance(t *testing.T) {
 	}
 }
 
-// testfloods-3
 func TestHostsThatStopBeforeTheirFirstSummaryReleaseTheBudget(t *testing.T) {
 	f := newTestFleet(t, newBudgetContract(50_000, 1), appendEdge(appendEdge(nil, "ams", 1e6), "ams", 1e6), 1).runEpochs(6)
 	expected := f.edges[0].Weight

@@ -146,7 +146,6 @@ func BenchmarkPlanWatches(b *testing.B) {
 	}
 }
 
-// guards-7
 func TestWatchWithATinyFloorHasAFiniteError(t *testing.T) {
 	tiny := contract.Default()
 	tiny.Watches = []contract.Watch{{Dimension: traffic.Customer, Key: "1", RelativeError: 0.05, MinPackets: math.SmallestNonzeroFloat64}}

@@ -9,7 +9,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testcapture-1: only the evidence of the customer whose ports are cut off is partial.
+// Only the evidence of the customer whose ports are cut off is partial.
 func TestCutOffSampleDegradesOnlyTheSelectionsThatItMayMatch(t *testing.T) {
 	sample := traffic.Sample{Customer: 1, Protocol: traffic.EncodeOctet(traffic.ProtocolUDP), DstAddr: traffic.AddressFrom(netip.MustParseAddr("2001:db8::1")), Count: 1, Bytes: 400}
 	var query draw.Query

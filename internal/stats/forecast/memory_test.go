@@ -84,7 +84,6 @@ func TestPeakLastsOneToTwoHours(t *testing.T) {
 	}
 }
 
-// fleet-11
 func TestEachEpochIsComparedWithItsOwnRoster(t *testing.T) {
 	for name, test := range map[string]struct {
 		before, after    EpochLoad

@@ -28,7 +28,6 @@ func newCutOffEngine(t *testing.T) *Engine {
 	}).buildEngine(t, 1, 1)
 }
 
-// testcapture-1
 func TestCutOffPortsWidenOnlyThePortsOfTheirCustomer(t *testing.T) {
 	for _, test := range []struct {
 		request  Request

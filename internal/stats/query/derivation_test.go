@@ -221,7 +221,7 @@ func BenchmarkDeriveTable(b *testing.B) {
 	}
 }
 
-// K22: all traffic of a /24 was in both bounds of the value with the most addresses in it, and in no other's.
+// All traffic of a /24 was in both bounds of the value with the most addresses in it, and in no other's.
 func TestBoundsAllowForEachRecordOfASplitPrefix(t *testing.T) {
 	data := geotest.Build(t,
 		geotest.Record{Network: "0.0.0.0/22", ASN: 1, Country: "DE"},
@@ -287,7 +287,6 @@ func buildSplitEngine(t *testing.T, shardCount int, edges ...testEdge) *Engine {
 	return engine
 }
 
-// testdates-1
 func TestRankingStatesWhatASplitPrefixCanHide(t *testing.T) {
 	inSystem2 := map[traffic.Dimension]string{traffic.SrcASN: "2"}
 	for _, shardCount := range []int{1, 2} {
@@ -323,7 +322,6 @@ func TestAlertHasTheSplitPrefixesBesideItsBounds(t *testing.T) {
 	}
 }
 
-// testranks-2
 func TestFullRankingStatesThatASplitPrefixCanReplaceItsRow(t *testing.T) {
 	for _, shardCount := range []int{1, 2} {
 		engine := buildSplitEngine(t, shardCount,
@@ -334,7 +332,6 @@ func TestFullRankingStatesThatASplitPrefixCanReplaceItsRow(t *testing.T) {
 	}
 }
 
-// testranks-1
 func TestAlertAllowsForTheSamplingOfASplitPrefix(t *testing.T) {
 	engine := buildSplitEngine(t, 1, testEdge{region: "a", weight: 100, flows: []flow{newPrefixFlow(1, 20_000, 100), newPrefixFlow(4, 1000, 100), newPrefixFlow(5, 50_000, 100)}})
 	request := Request{Dimension: traffic.SrcASN, Keys: []string{"2"}}

@@ -156,7 +156,6 @@ func TestOnlySelectedAnswersArePulled(t *testing.T) {
 	}
 }
 
-// testjournal-1
 func TestRefinedRankingOfRoundingNoiseMayOmitKeys(t *testing.T) {
 	for _, limit := range []int{20, MaxLimit} {
 		// Rounding raises a few of these keys of 50 packets to a quantum, and drops the others.

@@ -151,7 +151,6 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 			timeline: timeline{fields: victim, loads: loads{13: nil, 2: {newLoad(quic, 5000, 10)}, 1: {newLoad(quic, 9000, 10)}, 0: {newLoad(quic, 60_000, 10)}}},
 			flood:    quic, spared: syn, isDisputed: true,
 		},
-		// testalerts-2
 		"a crowd after an outage of its service": {timeline: timeline{fields: victim, loads: loads{13: {service}, 2: nil, 1: {service}, 0: {crowd}}}, spared: quic},
 		"a crowd after an outage of one of two services": {
 			timeline: timeline{fields: victim, loads: loads{13: {replies, service}, 2: {replies}, 1: {replies, service}, 0: {replies, crowd}}}, spared: quic,
@@ -171,7 +170,6 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 		"a second pulse of SYNs to a closed port": {
 			timeline: timeline{fields: victim, loads: loads{13: {newLoad(syn, 60_000, 10)}, 2: nil, 1: nil, 0: {newLoad(syn, 60_000, 10)}}}, flood: syn, spared: quic, isDisputed: true,
 		},
-		// testsecond-3
 		"random ports after a trickle": {timeline: followTrickle(randomUDP, newLoad(randomUDP, 50_000, 10)), flood: randomUDP, spared: web.Generate, isDisputed: true},
 		"one length after a trickle":   {timeline: followTrickle(fixedUDP, newLoad(fixedUDP, 50_000, 10)), flood: fixedUDP, spared: web.Generate, isDisputed: true},
 		"two vectors after a trickle": {
@@ -181,7 +179,6 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 		"a crowd after an outage of a service with many ports": {
 			timeline: timeline{fields: victim, loads: loads{13: {newLoad(randomUDP, 10_000, 10)}, 2: nil, 1: nil, 0: {newLoad(randomUDP, 60_000, 10)}}}, spared: randomUDP,
 		},
-		// testrules-1
 		"a crowd after an outage of a small media service": {
 			timeline: timeline{fields: victim, loads: loads{13: {newLoad(randomUDP, 1000, 10)}, 2: nil, 1: nil, 0: {newLoad(randomUDP, 70_000, 10)}}}, spared: randomUDP,
 		},
@@ -203,14 +200,12 @@ func TestRuleSparesWhatAnyBaselineShows(t *testing.T) {
 			timeline: timeline{fields: victim, loads: loads{13: {normal, newLoad(reflection, 60_000, 10)}, 2: {normal}, 0: {normal, newLoad(reflection, 60_000, 10)}}},
 			flood:    reflection, spared: normal.Generate, isDisputed: true,
 		},
-		// testalerts-1
 		"a ramp with a few samples in a baseline": {
 			timeline: timeline{fields: victim, loads: loads{13: {sparse}, 2: {sparse, newLoad(reflection, 20, 10)}, 1: {sparse, newLoad(reflection, 20, 10)}, 0: {sparse, newLoad(reflection, 60_000, 10)}}},
 			flood:    reflection, spared: normal.Generate, isDisputed: true,
 		},
 		"a ramp of SYNs without options": {timeline: rampUp(bareSYN), flood: bareSYN, spared: syn, isDisputed: true},
 		"a ramp of realistic SYNs":       {timeline: rampUp(syn), spared: syn},
-		// testalerts-3
 		"a flood beside restarted idle edges": {
 			timeline: timeline{
 				victim, loads{2: {service}, 1: {service, newLoad(reflection, 20_000, 1)}, 0: {service, newLoad(reflection, 60_000, 1)}},
@@ -251,7 +246,6 @@ func TestOnlyTheOldestBaselineProvesNoRise(t *testing.T) {
 	}
 }
 
-// testalerts-3
 func TestRestartOfIdleEdgesDuringAnUpgradeMakesNoFloodOrdinary(t *testing.T) {
 	service, flood := attack.Load{Generate: findVictimShape("quic-crowd"), Rate: 10_000, EdgeCount: 1}, findVictimShape("memcached")
 	restart := timeline{startEpochs: map[traffic.EdgeID]traffic.Epoch{8: alertEpoch - 1, 9: alertEpoch - 1}, loads: map[traffic.Epoch][]attack.Load{
@@ -280,7 +274,6 @@ func countRulesOfDoubling(t *testing.T, rate, floodShare float64) (ruleCount int
 	return ruleCount
 }
 
-// testconnect-13
 func TestSharedDrawGivesRulesOnlyToCompleteFloods(t *testing.T) {
 	t.Parallel()
 	for floodShare, expected := range map[float64]int{0.78: 0, 1: 13} {
@@ -290,7 +283,7 @@ func TestSharedDrawGivesRulesOnlyToCompleteFloods(t *testing.T) {
 	}
 }
 
-// testconnect-13: the edges' own samples are too few to tell this share from 100%.
+// The edges' own samples are too few to tell this share from 100%.
 func TestLimitFewSamplesGiveARuleThatMissesASeventhOfTheRise(t *testing.T) {
 	if countRulesOfDoubling(t, 3000, 0.85) == 0 {
 		t.Error("no alert has a rule: make this a regression test")

@@ -82,24 +82,24 @@ func checkRuleCounts(t *testing.T, expected uint64, cases map[string]portCase) {
 
 func TestFullSegmentsOnGeneratedPortsHaveARule(t *testing.T) {
 	checkRuleCounts(t, *seedCount, map[string]portCase{
-		"to 200 services":                   {source: ephemeralPorts, destination: mixPorts(0.6, drawPorts(1, 100), drawPorts(900, 999))},
-		"to two ranges (testfilters-3)":     {source: ephemeralPorts, destination: mixPorts(0.4, drawPorts(1, 1023), drawPorts(8000, 8999))},
-		"from 80 to all ports":              {source: drawPorts(80, 80), destination: allPorts},
-		"to all ports":                      {source: ephemeralPorts, destination: allPorts},
-		"from and to all ports":             {source: allPorts, destination: allPorts},
-		"to ports up to 500":                {source: ephemeralPorts, destination: drawPorts(1, 500)},
-		"to ports up to 1023":               {source: ephemeralPorts, destination: drawPorts(1, 1023)},
-		"to ports up to 9000":               {source: ephemeralPorts, destination: drawPorts(1, 9000)},
-		"to ports 300 to 5000":              {source: ephemeralPorts, destination: drawPorts(300, 5000)},
-		"to ports up to 5000, 30% to 443":   {source: ephemeralPorts, destination: mixPorts(0.3, httpsPort, drawPorts(1, 5000))},
-		"from 80 to ports up to 5000":       {source: drawPorts(80, 80), destination: drawPorts(1, 5000)},
-		"from all ports":                    {source: allPorts, destination: httpsPort},
-		"from ports up to 1023 (testend-1)": {source: drawPorts(1, 1023), destination: httpsPort},
-		"from ports up to 5000 (testend-1)": {source: drawPorts(1, 5000), destination: httpsPort},
-		"from ports up to 9000 (testend-1)": {source: drawPorts(1, 9000), destination: httpsPort},
-		"from 80 to ports 300 to 5000":      {source: drawPorts(80, 80), destination: drawPorts(300, 5000)},
-		"from 80 to ports 100 to 60000":     {source: drawPorts(80, 80), destination: drawPorts(100, 60000)},
-		"from 80 to all ports, 30% to 443":  {source: drawPorts(80, 80), destination: mixPorts(0.3, httpsPort, allPorts)},
+		"to 200 services":                  {source: ephemeralPorts, destination: mixPorts(0.6, drawPorts(1, 100), drawPorts(900, 999))},
+		"to two ranges":                    {source: ephemeralPorts, destination: mixPorts(0.4, drawPorts(1, 1023), drawPorts(8000, 8999))},
+		"from 80 to all ports":             {source: drawPorts(80, 80), destination: allPorts},
+		"to all ports":                     {source: ephemeralPorts, destination: allPorts},
+		"from and to all ports":            {source: allPorts, destination: allPorts},
+		"to ports up to 500":               {source: ephemeralPorts, destination: drawPorts(1, 500)},
+		"to ports up to 1023":              {source: ephemeralPorts, destination: drawPorts(1, 1023)},
+		"to ports up to 9000":              {source: ephemeralPorts, destination: drawPorts(1, 9000)},
+		"to ports 300 to 5000":             {source: ephemeralPorts, destination: drawPorts(300, 5000)},
+		"to ports up to 5000, 30% to 443":  {source: ephemeralPorts, destination: mixPorts(0.3, httpsPort, drawPorts(1, 5000))},
+		"from 80 to ports up to 5000":      {source: drawPorts(80, 80), destination: drawPorts(1, 5000)},
+		"from all ports":                   {source: allPorts, destination: httpsPort},
+		"from ports up to 1023":            {source: drawPorts(1, 1023), destination: httpsPort},
+		"from ports up to 5000":            {source: drawPorts(1, 5000), destination: httpsPort},
+		"from ports up to 9000":            {source: drawPorts(1, 9000), destination: httpsPort},
+		"from 80 to ports 300 to 5000":     {source: drawPorts(80, 80), destination: drawPorts(300, 5000)},
+		"from 80 to ports 100 to 60000":    {source: drawPorts(80, 80), destination: drawPorts(100, 60000)},
+		"from 80 to all ports, 30% to 443": {source: drawPorts(80, 80), destination: mixPorts(0.3, httpsPort, allPorts)},
 	})
 }
 
@@ -108,21 +108,21 @@ func TestTransfersOnClientPortsHaveNoRule(t *testing.T) {
 		return [...]uint16{20, 21, 22, 23, 25, 53, 80, 81, 110, 123, 143, 443, 465, 993, 995}[random.IntN(15)]
 	}
 	checkRuleCounts(t, 0, map[string]portCase{
-		"uploads":                                                  {source: ephemeralPorts, destination: httpsPort},
-		"uploads, 1% below 512 (testclose-2)":                      {source: mixPorts(0.01, lowPorts, ephemeralPorts), destination: httpsPort},
-		"uploads, 15% below 512":                                   {source: mixPorts(0.15, lowPorts, ephemeralPorts), destination: httpsPort},
-		"uploads, 15% below 1024":                                  {source: mixPorts(0.15, drawPorts(1, 1023), unprivilegedPorts), destination: httpsPort},
-		"uploads, 1% below 512, rest unprivileged":                 {source: mixPorts(0.01, lowPorts, unprivilegedPorts), destination: httpsPort},
-		"uploads, 40% from all ports":                              {source: mixPorts(0.4, allPorts, ephemeralPorts), destination: httpsPort},
-		"uploads of earlier clients on all ports":                  {source: allPorts, destination: httpsPort, hasEarlierClients: true},
-		"uploads of earlier clients on low ports":                  {source: drawPorts(1, 5000), destination: httpsPort, hasEarlierClients: true},
-		"writes of earlier clients to 30 services (testfilters-1)": {source: ephemeralPorts, destination: drawPorts(600, 629), hasEarlierClients: true},
+		"uploads":                                   {source: ephemeralPorts, destination: httpsPort},
+		"uploads, 1% below 512":                     {source: mixPorts(0.01, lowPorts, ephemeralPorts), destination: httpsPort},
+		"uploads, 15% below 512":                    {source: mixPorts(0.15, lowPorts, ephemeralPorts), destination: httpsPort},
+		"uploads, 15% below 1024":                   {source: mixPorts(0.15, drawPorts(1, 1023), unprivilegedPorts), destination: httpsPort},
+		"uploads, 1% below 512, rest unprivileged":  {source: mixPorts(0.01, lowPorts, unprivilegedPorts), destination: httpsPort},
+		"uploads, 40% from all ports":               {source: mixPorts(0.4, allPorts, ephemeralPorts), destination: httpsPort},
+		"uploads of earlier clients on all ports":   {source: allPorts, destination: httpsPort, hasEarlierClients: true},
+		"uploads of earlier clients on low ports":   {source: drawPorts(1, 5000), destination: httpsPort, hasEarlierClients: true},
+		"writes of earlier clients to 30 services":  {source: ephemeralPorts, destination: drawPorts(600, 629), hasEarlierClients: true},
 		"NFS writes":                                {source: reservedPorts, destination: nfsPort},
 		"NFS writes, 5% below 512":                  {source: mixPorts(0.05, lowPorts, reservedPorts), destination: nfsPort},
 		"NFS writes, 40% below 512":                 {source: mixPorts(0.4, lowPorts, reservedPorts), destination: nfsPort},
 		"downloads":                                 {source: httpsPort, destination: unprivilegedPorts},
-		"downloads, 5% below 512 (testend-2)":       {source: httpsPort, destination: mixPorts(0.05, lowPorts, ephemeralPorts)},
-		"downloads, 40% below 512 (testend-2)":      {source: httpsPort, destination: mixPorts(0.4, lowPorts, ephemeralPorts)},
+		"downloads, 5% below 512":                   {source: httpsPort, destination: mixPorts(0.05, lowPorts, ephemeralPorts)},
+		"downloads, 40% below 512":                  {source: httpsPort, destination: mixPorts(0.4, lowPorts, ephemeralPorts)},
 		"downloads of earlier clients on all ports": {source: httpsPort, destination: allPorts, hasEarlierClients: true},
 		"downloads, 3% from 15 services":            {source: mixPorts(0.03, servicePorts, unprivilegedPorts), destination: ephemeralPorts},
 		"downloads from peers, 1% below 512":        {source: unprivilegedPorts, destination: mixPorts(0.01, lowPorts, ephemeralPorts)},
@@ -130,7 +130,6 @@ func TestTransfersOnClientPortsHaveNoRule(t *testing.T) {
 	})
 }
 
-// testclose-1
 func TestFloodOfFullSegmentsHasARuleInASharedDraw(t *testing.T) {
 	t.Parallel()
 	const trialCount = 12
@@ -139,7 +138,6 @@ func TestFloodOfFullSegmentsHasARuleInASharedDraw(t *testing.T) {
 	}
 }
 
-// testfilters-2
 func TestUploadsWithRarePrivilegedPortsHaveNoRule(t *testing.T) {
 	t.Parallel()
 	uploads := portCase{source: mixPorts(0.0025, drawPorts(1, 1023), unprivilegedPorts), destination: httpsPort}
@@ -148,14 +146,14 @@ func TestUploadsWithRarePrivilegedPortsHaveNoRule(t *testing.T) {
 	}
 }
 
-// testfilters-3: the ports of a sweep that wraps are not uniform on one range, and few are privileged.
+// The ports of a sweep that wraps are not uniform on one range, and few are privileged.
 func TestLimitFloodOfFullSegmentsOnAWrappedRangeHasNoRule(t *testing.T) {
 	if (portCase{source: ephemeralPorts, destination: drawPorts(50000, 79999)}).countRules(t, sharedSampleCount, 1) > 0 {
 		t.Error("the flood has a rule: make this a regression test")
 	}
 }
 
-// testclose-1: an alert that shares a draw with 23 others has about four samples with privileged ports.
+// An alert that shares a draw with 23 others has about four samples with privileged ports.
 func TestLimitFloodOfFullSegmentsHasNoRuleAmongManyAlerts(t *testing.T) {
 	if (portCase{source: ephemeralPorts, destination: allPorts}).countRules(t, 278, 1) > 0 {
 		t.Error("the flood has a rule: make this a regression test")

@@ -163,7 +163,6 @@ func measureMergedShare(t *testing.T, shape string, editSource func(*attack.Pack
 	return measureDroppedShare(t, socket, rules, setPayload(6*200)), rules
 }
 
-// testconnect-6
 func TestRuleForFewSourcesDropsMergedSegments(t *testing.T) {
 	for shape := range mergedFloods {
 		t.Run(shape, func(t *testing.T) {
@@ -177,7 +176,6 @@ func TestRuleForFewSourcesDropsMergedSegments(t *testing.T) {
 	}
 }
 
-// testconnect-6
 func TestLimitRuleThatNeedsALengthMissesMergedSegments(t *testing.T) {
 	for shape := range mergedFloods {
 		t.Run(shape, func(t *testing.T) {
@@ -191,7 +189,6 @@ func TestLimitRuleThatNeedsALengthMissesMergedSegments(t *testing.T) {
 	}
 }
 
-// testconnect-8
 func TestEgressRuleMatchesTheTranslatedAddress(t *testing.T) {
 	term := signature.Term{Match: map[traffic.Dimension][]string{traffic.Protocol: {"udp"}, traffic.DstAddr: {"127.0.0.9"}}}
 	found := signature.Signature{Verdict: signature.Attack, Terms: []signature.Term{term}}
@@ -206,7 +203,6 @@ func TestEgressRuleMatchesTheTranslatedAddress(t *testing.T) {
 	}
 }
 
-// testconnect-11
 func TestFlowspecOfSCTPHasPortsOnlyWithAWarning(t *testing.T) {
 	const protocolSCTP = 132
 	setSCTP := func(p *attack.Packet, _ *rand.Rand) { p.Protocol = protocolSCTP }
@@ -231,7 +227,6 @@ func addExtensions(generate attack.Generator, drawExtensions func(*rand.Rand) []
 
 const protocolDestinationOptions = 60
 
-// testconnect-11
 func TestRuleMatchesBehindAnAuthenticationHeader(t *testing.T) {
 	socket := openSender(t)
 	authenticate := func(generate attack.Generator, drawBytes func(*rand.Rand) int) attack.Generator {
@@ -252,7 +247,6 @@ func TestRuleMatchesBehindAnAuthenticationHeader(t *testing.T) {
 	}
 }
 
-// testconnect-11
 func TestLimitRuleMissesAnExtensionAfterAnAuthenticationHeader(t *testing.T) {
 	flood := addExtensions(findVictimShape("memcached"), func(*rand.Rand) []attack.Extension {
 		return []attack.Extension{{Protocol: attack.ProtocolAuthentication, Bytes: 24}, {Protocol: protocolDestinationOptions, Bytes: 8}}

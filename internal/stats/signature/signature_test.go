@@ -159,7 +159,7 @@ func TestEdgesWithoutDrawsGiveSignaturesOfThreeFields(t *testing.T) {
 				return ""
 			}}.findSignature(t)
 			hasGoodTerms := measureMatchedShare(t, found.Terms, generateSamples(shape.Generate)) >= 0.95 && measureMatchedShare(t, found.Terms, normalSamples) < 0.01
-			// A table has no IP length, so terms with a frame length are no rule (testalerts-4).
+			// A table has no IP length, so terms with a frame length are no rule.
 			expected := map[string]signature.Verdict{
 				"memcached": signature.Attack, "syn": signature.Inconclusive, "own-port": signature.Inconclusive, "flash-crowd": signature.Ordinary,
 			}[shape.Name]
@@ -171,7 +171,6 @@ func TestEdgesWithoutDrawsGiveSignaturesOfThreeFields(t *testing.T) {
 	}
 }
 
-// testalerts-5
 func TestFloodsThatResembleConnectionsHaveRules(t *testing.T) {
 	normalSamples := generateSamples(attack.Normal)
 	clients := attack.Shapes[slices.IndexFunc(attack.Shapes, func(s attack.Shape) bool { return s.Name == "quic-crowd" })].Generate
@@ -191,7 +190,7 @@ func TestFloodsThatResembleConnectionsHaveRules(t *testing.T) {
 	}
 }
 
-// testalerts-1: the searched part of a tiny baseline can lack the service, which then gets a term of its own.
+// The searched part of a tiny baseline can lack the service, which then gets a term of its own.
 func TestTinyBaselineAddsNoHarmfulTermToAReflection(t *testing.T) {
 	service := attack.Shapes[slices.IndexFunc(attack.Shapes, func(s attack.Shape) bool { return s.Name == "ack-with-payload" })].Generate.Modify(
 		func(p *attack.Packet, random *rand.Rand) { p.TransportBytes = 32 + random.IntN(1400) })
@@ -211,7 +210,6 @@ func TestTinyBaselineAddsNoHarmfulTermToAReflection(t *testing.T) {
 	}
 }
 
-// testconnect-13
 func TestFewSamplesRarelyGiveARuleThatMissesAQuarterOfTheRise(t *testing.T) {
 	added := func(random *rand.Rand) attack.Packet {
 		if random.IntN(4) == 0 {
@@ -249,7 +247,6 @@ func TestCrowdOfUploadsIsOrdinary(t *testing.T) {
 	}
 }
 
-// testrules-2
 // generateFullSegments returns data segments, a quarter of them with PSH, to which setPorts is applied.
 func generateFullSegments(setPorts func(*attack.Packet, *rand.Rand)) attack.Generator {
 	segments := attack.Shapes[slices.IndexFunc(attack.Shapes, func(s attack.Shape) bool { return s.Name == "realistic-ack" })].Generate
@@ -279,7 +276,6 @@ func TestFullSegmentsAreAFloodOnlyOnPortsThatNoTransferUses(t *testing.T) {
 	}
 }
 
-// testfloods-4
 func TestFloodOfFullSegmentsNeedsFewSamples(t *testing.T) {
 	added := generateFullSegments(func(p *attack.Packet, random *rand.Rand) {
 		p.DestinationPort = uint16(1 + random.IntN(1<<16-1))
@@ -291,7 +287,6 @@ func TestFloodOfFullSegmentsNeedsFewSamples(t *testing.T) {
 	}
 }
 
-// testlast-1
 func TestFloodOfFullSegmentsToLowPortsIsAnAttack(t *testing.T) {
 	added := generateFullSegments(func(p *attack.Packet, random *rand.Rand) {
 		p.DestinationPort = uint16(1 + random.IntN(5000))
@@ -301,7 +296,6 @@ func TestFloodOfFullSegmentsToLowPortsIsAnAttack(t *testing.T) {
 	}
 }
 
-// testclose-2
 func TestUploadsOfWhichManyHaveLowPortsAreOrdinary(t *testing.T) {
 	added := generateFullSegments(func(p *attack.Packet, random *rand.Rand) {
 		if p.DestinationPort = 443; random.Float64() < 0.15 {
@@ -313,7 +307,6 @@ func TestUploadsOfWhichManyHaveLowPortsAreOrdinary(t *testing.T) {
 	}
 }
 
-// testfloods-1
 func TestUploadsFromReservedPortsAreOrdinary(t *testing.T) {
 	added := generateFullSegments(func(p *attack.Packet, random *rand.Rand) {
 		p.SourcePort, p.DestinationPort = uint16(665+random.IntN(1024-665)), 443

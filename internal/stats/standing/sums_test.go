@@ -63,14 +63,14 @@ func TestTableOfAnotherRuleIsNoCountOfZero(t *testing.T) {
 	}
 }
 
-// testmerge-4: after a restore, the IDs of an edge's customer map were named by another map, and fired the alert of an idle customer.
+// After a restore, the IDs of an edge's customer map were named by another map, and fired the alert of an idle customer.
 func TestCustomerRulesIgnoreCountsUnderAnUnknownMap(t *testing.T) {
 	const version, epoch, knownDigest = 1, 1000, 7
 	queries := []Query{
 		{RuleIndex: 0, Dimension: traffic.Customer, Window: time.Second, Threshold: 1, TableQuantum: 1},
 		{RuleIndex: 1, Dimension: traffic.SrcPort, Window: time.Second, Threshold: 1, TableQuantum: 1},
 	}
-	// testagain-2: map 9 shares the customer with the cluster's, and so its rises count.
+	// Map 9 shares the customer with the cluster's, and so its rises count.
 	for digest, sharedCount := range map[uint64]int{knownDigest: 2, 8: 1, 9: 2} {
 		sums, now := NewSums(version, queries), traffic.Epoch(epoch).End()
 		sums.CountSharedCustomers = func(digest uint64) (int, bool) { return sharedCount, digest != knownDigest }

@@ -36,7 +36,7 @@ func TestObjectMatchesSource(t *testing.T) {
 	}
 }
 
-// K41: without CAP_PERFMON, older verifiers refuse a narrow store to a stack slot that holds a spilled scalar.
+// Without CAP_PERFMON, older verifiers refuse a narrow store to a stack slot that holds a spilled scalar.
 func TestObjectStoresOnlyWholeStackSlots(t *testing.T) {
 	spec, err := parseObject(minRingBytes)
 	testkit.RequireNoError(t, err)
@@ -49,7 +49,7 @@ func TestObjectStoresOnlyWholeStackSlots(t *testing.T) {
 	}
 }
 
-// K41: this needs no TCX, so it also checks the verifiers that precede the oldest supported kernel's.
+// This needs no TCX, so it also checks the verifiers that precede the oldest supported kernel's.
 func TestProgramsPassTheVerifier(t *testing.T) {
 	inputtest.RequireNamespace(t)
 	sampler, err := loadProgram(minRingBytes, nil)

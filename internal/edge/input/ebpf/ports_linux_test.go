@@ -22,7 +22,7 @@ func (f *fixture) recordInterruptedReading(dump func() ([]netlink.Link, error)) 
 	f.recordReadings(false)
 }
 
-// testcatch-1: a port that /proc/net/dev lacked discarded the audit of the whole epoch.
+// A port that /proc/net/dev lacked discarded the audit of the whole epoch.
 func TestAuditSurvivesPortChangeDuringAReading(t *testing.T) {
 	for name, commands := range map[string]string{
 		"added":   "ip link add added type veth peer name guest; ip link set added master bridge0",

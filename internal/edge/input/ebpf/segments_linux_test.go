@@ -115,7 +115,7 @@ func TestJumboOptionOfBigTCPIsInNoSegment(t *testing.T) {
 	assertExact(t, measurement, portCounts{443: {Packets: 70, Bytes: 70*headerBytes + payloadBytes}})
 }
 
-// testfeeds-2: 256 bytes of destination options put the ports beyond the snapshot.
+// 256 bytes of destination options put the ports beyond the snapshot.
 func TestFieldsBeyondTheSnapshotAreCutOffSamples(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName})
 	ip, etherType := inputtest.NewIP("2001:db8::1", "2001:db8::2", layers.IPProtocolIPv6Destination)

@@ -254,7 +254,7 @@ func TestBondIgnoresFramesThatOnlyMembersReceive(t *testing.T) {
 	}
 }
 
-// testinputs-4: each epoch has 5,000 packets of the host, and extraCount that only the counters include.
+// Each epoch has 5,000 packets of the host, and extraCount that only the counters include.
 func TestAuditAllowsForControlFramesAndFloodedCopies(t *testing.T) {
 	const addBridge = "ip link add upper type bridge stp_state %d; ip link set sender master upper; ip link set port master upper;" +
 		"ip link set receiver master upper; ip link set neighbor master upper"
@@ -303,7 +303,7 @@ func TestAuditAllowsForControlFramesAndFloodedCopies(t *testing.T) {
 	}
 }
 
-// testconnect-7: the bond has 2 members, 6 VLANs and a macvlan on one of those. Another device has a VLAN too.
+// The bond has 2 members, 6 VLANs and a macvlan on one of those. Another device has a VLAN too.
 func TestBondAllowsForLearningFramesOfItsVLANs(t *testing.T) {
 	const bondIndex = 10
 	for mode, expectedRate := range map[netlink.BondMode]float64{netlink.BOND_MODE_BALANCE_ALB: 20, netlink.BOND_MODE_BALANCE_TLB: 20, netlink.BOND_MODE_802_3AD: 6} {

@@ -83,7 +83,6 @@ func measureBriefPortWithFrame(t *testing.T, frame []byte, hasReading bool, last
 	})
 }
 
-// testconnect-12
 func TestAuditFollowsPortsThatJoinAndLeave(t *testing.T) {
 	const stay, leave, remove = "ip link set brief up", "ip link set brief nomaster", "ip link delete brief"
 	for _, test := range []struct {
@@ -101,7 +100,7 @@ func TestAuditFollowsPortsThatJoinAndLeave(t *testing.T) {
 	}
 }
 
-// testconnect-12: the port of a virtual machine receives 200 frames. With hasReading, the edge reads the counters after half of them.
+// The port of a virtual machine receives 200 frames. With hasReading, the edge reads the counters after half of them.
 func TestAuditIncludesLastFramesOfDeletedTAP(t *testing.T) {
 	for _, hasReading := range []bool{false, true} {
 		t.Run(fmt.Sprint(hasReading), func(t *testing.T) {
@@ -130,7 +129,7 @@ func createNamespace(t *testing.T) string {
 	return namespace
 }
 
-// testconnect-12: Docker moves a container's end of the veth back to the host, and then deletes the pair.
+// Docker moves a container's end of the veth back to the host, and then deletes the pair.
 func TestAuditIncludesLastFramesOfVethWhosePeerHasReturned(t *testing.T) {
 	namespace := createNamespace(t)
 	commands := fmt.Sprintf("ip link set guest netns %[1]s; ip -n %[1]s link set guest netns %d; ip link delete guest", namespace, os.Getpid())
@@ -165,7 +164,7 @@ func TestAuditCountsPortThatIsDeletedDuringAReadingOnce(t *testing.T) {
 	}), 500)
 }
 
-// testlinks-2: the announcements of 200 changes precede that of the deletion, and exceed a socket's default buffer.
+// The announcements of 200 changes precede that of the deletion, and exceed a socket's default buffer.
 func TestAuditIncludesDeletedPortAfterManyAnnouncements(t *testing.T) {
 	var changes strings.Builder
 	for index := range 200 {
@@ -233,7 +232,7 @@ func TestDeletedVethMarksOnlyItsEpoch(t *testing.T) {
 	assertComplete(t, f.measureEpoch(testEpoch+2, 1, func() {}), 0)
 }
 
-// testwire-2: a bridge was not audited in an epoch that started or ended without a port.
+// A bridge was not audited in an epoch that started or ended without a port.
 func TestAuditIncludesFirstAndLastPortsOfBridge(t *testing.T) {
 	const leave = "ip link set receiver nomaster; ip link set port nomaster"
 	createBridge(t)
@@ -249,7 +248,7 @@ func TestAuditIncludesFirstAndLastPortsOfBridge(t *testing.T) {
 	}), 500)
 }
 
-// testwire-3: the counters of a new port's earlier namespace became loss.
+// The counters of a new port's earlier namespace became loss.
 func TestAuditOmitsEarlierPacketsOfMovedPort(t *testing.T) {
 	createBridge(t)
 	inputtest.CreateVethPair(t, "guest", "moved")

@@ -9,7 +9,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// testconnect-10. This runs on a kernel without VLANs too.
+// This runs on a kernel without VLANs too.
 func TestMeasuresTagsOfVLANsAndTheirParents(t *testing.T) {
 	above := func(parentIndex int) netlink.LinkAttrs {
 		return netlink.LinkAttrs{ParentIndex: parentIndex, NetNsID: -1}

@@ -45,50 +45,45 @@ func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
 		expected        string
 		expectedPackets uint64
 	}{
-		"both directions":             {Config{}, samples{buildSample(4, 3, 4), buildSample(3, 3, 4)}, "c", 100_000},
-		"egress counts":               {Config{Direction: traffic.EgressOnly}, samples{buildSample(4, 3, 4), buildSample(3, 3, 4)}, "c", 100_000},
-		"whole device":                {Config{}, samples{buildSample(0, 3, 0), buildSample(bridge, 3, 4)}, "c", 200_000},
-		"whole device on egress":      {Config{Direction: traffic.EgressOnly}, samples{buildSample(0, 3, 0)}, "c", 100_000},
-		"uplink in both directions":   {Config{}, samples{buildSample(3, 3, 4), buildSample(3, 5, 3), buildSample(3, internal, 3)}, "c", 100_000},
-		"one port on egress only":     {Config{}, samples{buildSample(3, 3, 4), buildSample(6, 5, 6)}, "d", 100_000},
-		"that port filtered out":      {listExporter(ExporterConfig{Interfaces: []uint32{3}}), samples{buildSample(3, 3, 4), buildSample(6, 5, 6)}, "c", 100_000},
-		"filter":                      {listExporter(ExporterConfig{Interfaces: []uint32{3, 7}}), samples{buildSample(3, 3, 4), buildSample(4, 4, 3), buildSample(bridge, 7, 3), buildSample(bridge, 8, 3)}, "c", 200_000},
-		"listed port never named":     {listExporter(ExporterConfig{Interfaces: []uint32{3, 9}}), samples{buildSample(3, 3, 4)}, "m", 100_000},
-		"flooded on egress only":      {Config{}, samples{buildSample(4, 3, 4), buildSample(4, 3, flooded)}, "m", 0},
-		"flooded in both directions":  {Config{}, samples{buildSample(3, 3, flooded), buildSample(4, 3, 4), buildSample(4, 3, flooded)}, "c", 100_000},
-		"discarded":                   {Config{}, samples{buildSample(1, 1001, discarded), buildSample(2, 1001, 0)}, "c", 200_000},
-		"bond of a host":              {Config{}, samples{buildSample(1, internal, 1001), buildSample(1, 1001, internal)}, "c", 100_000},
-		"two LAGs":                    {Config{}, bothLAGs, "d", 0},
-		"two LAGs with LACP counters": {Config{}, slices.Concat(bothLAGs, samples{buildCounters(1, 0, 0, 1001), buildCounters(2, 0, 0, 1002)}), "c", 100_000},
-		"LAG inferred":                {Config{}, slices.Concat(bothLAGs, samples{buildSample(1, 1001, 7), buildSample(2, 1002, 7)}), "c", 300_000},
-		"LAG sampled on ingress":      {listExporter(ExporterConfig{SampledDirection: traffic.IngressOnly}), bothLAGs, "c", 200_000},
-		"one-armed router":            {Config{}, samples{buildSample(1, 1, 1), buildSample(1, 1, 1)}, "d", 0},
-		"one-armed on ingress":        {listExporter(ExporterConfig{SampledDirection: traffic.IngressOnly}), samples{buildSample(1, 1, 1)}, "c", 100_000},
-		// inputs-2
-		"large ifIndex": {Config{}, samples{buildExpandedSample(1, 1, largeIndex), buildExpandedSample(largeIndex, 1, largeIndex)}, "c", 100_000},
-		// inputs-8
-		"bridge discards":             {onEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, discarded)}, "c", 100_000},
-		"bridge discards all":         {onEgress, samples{buildSample(bridge, 3, discarded)}, "c", 0},
-		"bridge receives discards":    {Config{}, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, discarded)}, "c", 200_000},
-		"bridge consumes":             {onEgress, samples{buildSample(bridge, internal, 4), buildSample(bridge, 3, internal), buildSample(bridge, 3, internal)}, "c", 100_000},
-		"bridge creates":              {Config{}, samples{buildSample(bridge, internal, 4), buildSample(bridge, 3, internal), buildSample(bridge, 3, internal)}, "c", 200_000},
-		"bridge floods a listed port": {listedOnEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, flooded)}, "d", 100_000},
-		// testwire-9
+		"both directions":                   {Config{}, samples{buildSample(4, 3, 4), buildSample(3, 3, 4)}, "c", 100_000},
+		"egress counts":                     {Config{Direction: traffic.EgressOnly}, samples{buildSample(4, 3, 4), buildSample(3, 3, 4)}, "c", 100_000},
+		"whole device":                      {Config{}, samples{buildSample(0, 3, 0), buildSample(bridge, 3, 4)}, "c", 200_000},
+		"whole device on egress":            {Config{Direction: traffic.EgressOnly}, samples{buildSample(0, 3, 0)}, "c", 100_000},
+		"uplink in both directions":         {Config{}, samples{buildSample(3, 3, 4), buildSample(3, 5, 3), buildSample(3, internal, 3)}, "c", 100_000},
+		"one port on egress only":           {Config{}, samples{buildSample(3, 3, 4), buildSample(6, 5, 6)}, "d", 100_000},
+		"that port filtered out":            {listExporter(ExporterConfig{Interfaces: []uint32{3}}), samples{buildSample(3, 3, 4), buildSample(6, 5, 6)}, "c", 100_000},
+		"filter":                            {listExporter(ExporterConfig{Interfaces: []uint32{3, 7}}), samples{buildSample(3, 3, 4), buildSample(4, 4, 3), buildSample(bridge, 7, 3), buildSample(bridge, 8, 3)}, "c", 200_000},
+		"listed port never named":           {listExporter(ExporterConfig{Interfaces: []uint32{3, 9}}), samples{buildSample(3, 3, 4)}, "m", 100_000},
+		"flooded on egress only":            {Config{}, samples{buildSample(4, 3, 4), buildSample(4, 3, flooded)}, "m", 0},
+		"flooded in both directions":        {Config{}, samples{buildSample(3, 3, flooded), buildSample(4, 3, 4), buildSample(4, 3, flooded)}, "c", 100_000},
+		"discarded":                         {Config{}, samples{buildSample(1, 1001, discarded), buildSample(2, 1001, 0)}, "c", 200_000},
+		"bond of a host":                    {Config{}, samples{buildSample(1, internal, 1001), buildSample(1, 1001, internal)}, "c", 100_000},
+		"two LAGs":                          {Config{}, bothLAGs, "d", 0},
+		"two LAGs with LACP counters":       {Config{}, slices.Concat(bothLAGs, samples{buildCounters(1, 0, 0, 1001), buildCounters(2, 0, 0, 1002)}), "c", 100_000},
+		"LAG inferred":                      {Config{}, slices.Concat(bothLAGs, samples{buildSample(1, 1001, 7), buildSample(2, 1002, 7)}), "c", 300_000},
+		"LAG sampled on ingress":            {listExporter(ExporterConfig{SampledDirection: traffic.IngressOnly}), bothLAGs, "c", 200_000},
+		"one-armed router":                  {Config{}, samples{buildSample(1, 1, 1), buildSample(1, 1, 1)}, "d", 0},
+		"one-armed on ingress":              {listExporter(ExporterConfig{SampledDirection: traffic.IngressOnly}), samples{buildSample(1, 1, 1)}, "c", 100_000},
+		"large ifIndex":                     {Config{}, samples{buildExpandedSample(1, 1, largeIndex), buildExpandedSample(largeIndex, 1, largeIndex)}, "c", 100_000},
+		"bridge discards":                   {onEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, discarded)}, "c", 100_000},
+		"bridge discards all":               {onEgress, samples{buildSample(bridge, 3, discarded)}, "c", 0},
+		"bridge receives discards":          {Config{}, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, discarded)}, "c", 200_000},
+		"bridge consumes":                   {onEgress, samples{buildSample(bridge, internal, 4), buildSample(bridge, 3, internal), buildSample(bridge, 3, internal)}, "c", 100_000},
+		"bridge creates":                    {Config{}, samples{buildSample(bridge, internal, 4), buildSample(bridge, 3, internal), buildSample(bridge, 3, internal)}, "c", 200_000},
+		"bridge floods a listed port":       {listedOnEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, flooded)}, "d", 100_000},
 		"bridge recirculates":               {onEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, unexplained)}, "d", 100_000},
 		"bridge recirculates all":           {onEgress, samples{buildSample(bridge, 3, unexplained)}, "d", 0},
 		"bridge recirculates, with a list":  {listedOnEgress, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, unexplained)}, "d", 100_000},
 		"bridge receives recirculated ones": {Config{}, samples{buildSample(bridge, 3, 4), buildSample(bridge, 3, unexplained)}, "c", 200_000},
 		"port discards without a reason":    {onEgress, samples{buildSample(3, 3, 4), buildSample(4, 3, 4), buildSample(4, 3, unexplained)}, "c", 100_000},
-		// testlinks-1
-		"host receives multicast": {Config{}, samples{multicastSample, buildSample(2, 2, internal), buildSample(2, internal, 2)}, "c", 200_000},
-		"host sends no multicast": {onEgress, samples{multicastSample, buildSample(2, 2, internal), buildSample(2, internal, 2)}, "c", 100_000},
-		"host on a mirror port":   {listExporter(ExporterConfig{SampledDirection: ingress}), samples{buildSample(2, 0, 0)}, "c", 100_000},
-		// inputs-15
-		"output port discards":         {Config{}, samples{buildSample(3, 3, 4), buildSample(4, 3, discarded)}, "c", 100_000},
-		"output port does not send":    {onEgress, samples{buildSample(3, 3, 4), buildSample(4, 3, 4), buildSample(4, 3, discarded)}, "c", 100_000},
-		"output port is not stated":    {Config{}, samples{buildSample(3, 3, 0), buildSample(4, 3, 0)}, "c", 100_000},
-		"discard from an unknown port": {Config{}, samples{buildSample(4, 4, 3), buildSample(4, 3, 4), buildSample(4, 1001, discarded)}, "d", 100_000},
-		"occasional hairpin":           {Config{}, samples{buildSample(1, 1, 2), buildSample(1, 1, 3), buildSample(1, 1, 1)}, "c", 300_000},
+		"host receives multicast":           {Config{}, samples{multicastSample, buildSample(2, 2, internal), buildSample(2, internal, 2)}, "c", 200_000},
+		"host sends no multicast":           {onEgress, samples{multicastSample, buildSample(2, 2, internal), buildSample(2, internal, 2)}, "c", 100_000},
+		"host on a mirror port":             {listExporter(ExporterConfig{SampledDirection: ingress}), samples{buildSample(2, 0, 0)}, "c", 100_000},
+		"output port discards":              {Config{}, samples{buildSample(3, 3, 4), buildSample(4, 3, discarded)}, "c", 100_000},
+		"output port does not send":         {onEgress, samples{buildSample(3, 3, 4), buildSample(4, 3, 4), buildSample(4, 3, discarded)}, "c", 100_000},
+		"output port is not stated":         {Config{}, samples{buildSample(3, 3, 0), buildSample(4, 3, 0)}, "c", 100_000},
+		"discard from an unknown port":      {Config{}, samples{buildSample(4, 4, 3), buildSample(4, 3, 4), buildSample(4, 1001, discarded)}, "d", 100_000},
+		"occasional hairpin":                {Config{}, samples{buildSample(1, 1, 2), buildSample(1, 1, 3), buildSample(1, 1, 1)}, "c", 300_000},
 	} {
 		totals := replayEpochs(newTestReceiver(test.config), 2, generateSeries(testAgent, 1, 0, 21, 0.1, repeatSamples(test.samples...)))[1:]
 		assertEpochs(t, name, totals, test.expected, test.expectedPackets)
@@ -106,7 +101,7 @@ func TestLimitDropsOfABridgeDegradeItsEgress(t *testing.T) {
 	}
 }
 
-// testwire-6: pmacct samples both directions, and states the device itself at both ends.
+// pmacct samples both directions, and states the device itself at both ends.
 func TestSampleWithoutInterfacesShowsNoDirection(t *testing.T) {
 	for _, end := range []uint32{internal, 0} {
 		replay := func(direction, sampledDirection directions) meter.Totals {

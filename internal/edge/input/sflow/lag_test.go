@@ -4,7 +4,7 @@ import "testing"
 
 const testLAG, testUplink = 1001, 48
 
-// inputs-1: flow samples name the 4 members, and each interface is polled every 30 s at its own offset.
+// Flow samples name the 4 members, and each interface is polled every 30 s at its own offset.
 func TestListedLAGIsBoundedUntilItsMembersAreKnown(t *testing.T) {
 	for name, test := range map[string]struct {
 		// lagPackets is the growth of the LAG's counter with each datagram, or 0 if the LAG is not polled.
@@ -48,7 +48,7 @@ func TestUnpolledPortIsNoMemberAfterTimeout(t *testing.T) {
 	assertEpochs(t, "unpolled", totals, "ddddddcc", 100_000)
 }
 
-// inputs-16: port 2 leaves the LAG after 15 s, and keeps its traffic.
+// Port 2 leaves the LAG after 15 s, and keeps its traffic.
 func TestPortCountsOnlyWhileItIsAMember(t *testing.T) {
 	encodeLAGSample := func(aggregator uint32) []byte {
 		return encodeElement(2, encodeWords(1, 2, 1), encodeLAGRecord(aggregator))

@@ -156,7 +156,7 @@ func TestBothDirectionsShareOneSocket(t *testing.T) {
 	}
 }
 
-// core-6: the file of a new exporter delayed its epoch, and all later ones.
+// The file of a new exporter delayed its epoch, and all later ones.
 func TestCollectsWhileTheRosterWriteHangs(t *testing.T) {
 	listener, isResponsive := openListener(t), make(chan struct{})
 	config := Config{DataDirectory: t.TempDir()}

@@ -45,7 +45,7 @@ func TestOffloadedBufferCountsAsItsSegments(t *testing.T) {
 	}
 }
 
-// inputs-7: each buffer has 40 UDP datagrams, and a last one of lastBytes.
+// Each buffer has 40 UDP datagrams, and a last one of lastBytes.
 func TestBoundsHoldSegmentsBelowMTU(t *testing.T) {
 	for name, test := range map[string]struct {
 		minMTU                  uint32
@@ -69,7 +69,7 @@ func TestBoundsHoldSegmentsBelowMTU(t *testing.T) {
 	}
 }
 
-// testconnect-1: no buffer exceeds the MTU, unless an earlier one is stated.
+// No buffer exceeds the MTU, unless an earlier one is stated.
 func TestBoundsHoldSegmentsOfShortBuffers(t *testing.T) {
 	for name, test := range map[string]struct {
 		config                     ExporterConfig
@@ -96,7 +96,6 @@ func TestBoundsHoldSegmentsOfShortBuffers(t *testing.T) {
 	}
 }
 
-// testconnect-9
 func TestPacketLengthIsUnobservedIfSegmentSizeIsUnknown(t *testing.T) {
 	for name, test := range map[string]struct {
 		minMTU       uint32
@@ -119,7 +118,7 @@ func TestPacketLengthIsUnobservedIfSegmentSizeIsUnknown(t *testing.T) {
 	}
 }
 
-// testinputs-5: the further packets are estimated from the same samples as the count, so their errors add up.
+// The further packets are estimated from the same samples as the count, so their errors add up.
 func TestBoundsAllowForVarianceOfFurtherSegments(t *testing.T) {
 	const rate, meanSampleCount, segmentCount, minMTU, trialCount = 1000, 100, 40, 576, 400
 	const truePackets = rate * meanSampleCount * segmentCount
@@ -145,7 +144,7 @@ func TestBoundsAllowForVarianceOfFurtherSegments(t *testing.T) {
 	}
 }
 
-// inputs-12: a buffer of 4 full segments and a short one has CWR, PSH and ACK.
+// A buffer of 4 full segments and a short one has CWR, PSH and ACK.
 func TestSegmentsHaveTheirOwnTCPFlags(t *testing.T) {
 	const flagsIndex, psh, ack, cwr = 47, 0x08, 0x10, 0x80
 	frame := buildTCPFrame(0, 4*segmentBytes+100)

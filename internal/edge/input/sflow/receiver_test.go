@@ -302,7 +302,7 @@ func BenchmarkRecord(b *testing.B) {
 	}
 }
 
-// testfeeds-2 and testcapture-1: such a sample counts under the fields that it has, and may have any value in the others.
+// Such a sample counts under the fields that it has, and may have any value in the others.
 func TestCutOffFieldIsCountedAndIsNoLoss(t *testing.T) {
 	tcpFrame := buildTCPFrame(0, 100)
 	ports := binary.BigEndian.Uint32(tcpFrame[34:])
@@ -323,7 +323,7 @@ func TestCutOffFieldIsCountedAndIsNoLoss(t *testing.T) {
 		"flags":                {withHeader(tcpFrame[:47]), 443, [4]uint64{1}},
 		"flags in a record":    {withHeader(tcpFrame[:47], encodeRecord(0xc0000201, 6, 443)), 443, [4]uint64{}},
 		"ends after the flags": {withHeader(tcpFrame[:48]), 443, [4]uint64{}},
-		// testcapture-2: each of these records describes another layer of a tunnel.
+		// Each of these records describes another layer of a tunnel.
 		"record of another source":   {withHeader(tcpFrame[:47], encodeRecord(0x0a630001, 6, 443)), 443, [4]uint64{1}},
 		"record of another protocol": {withHeader(tcpFrame[:37], encodeRecord(0xc0000201, 17, 6081)), -1, [4]uint64{2: 1}},
 		"record of another port":     {withHeader(tcpFrame[:47], encodeRecord(0xc0000201, 6, 6081)), 443, [4]uint64{1}},

@@ -102,7 +102,7 @@ func TestRandomSamplingRevealsNoLoss(t *testing.T) {
 	}
 }
 
-// inputs-18: an idle port's rate bounds the keys that it may not have sampled, until the port is removed.
+// An idle port's rate bounds the keys that it may not have sampled, until the port is removed.
 func TestHighRateLastsAsLongAsItsSource(t *testing.T) {
 	const epochCount = 12
 	for name, test := range map[string]struct {

@@ -37,7 +37,6 @@ func exportTwoExporters(t *testing.T, secondAgent string) []byte {
 	return encoded
 }
 
-// testcore-7
 func TestNewDataDirectoryExpectsExportersOfTheShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		config          Config
@@ -73,7 +72,7 @@ func TestRestoredExporterIsExpectedUntilTheFileIsDeleted(t *testing.T) {
 	runEdge("deleted file", "cc")
 }
 
-// testwire-4: a restart made an awaited exporter an ordinary one, whose new sender was then refused.
+// A restart made an awaited exporter an ordinary one, whose new sender was then refused.
 func TestRestoredExporterMayChangeItsSenderAfterARestart(t *testing.T) {
 	config, encoded := Config{DataDirectory: t.TempDir()}, exportTwoExporters(t, otherAgent)
 	testkit.RequireNoError(t, startReceiver(t, config, encoded).SaveState())
@@ -104,7 +103,7 @@ func TestLateRestorationNamesTheEpochsThatLackAnExporter(t *testing.T) {
 	}
 }
 
-// testwire-1: the epoch in which an exporter returned was complete if the copy arrived after its first datagram.
+// The epoch in which an exporter returned was complete if the copy arrived after its first datagram.
 func TestRestorationMarksTheOpenEpochOfAReturningExporter(t *testing.T) {
 	receiver := newTestReceiver(Config{})
 	totals := replayEpochs(receiver, 2, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1, 0, 20)))

@@ -40,10 +40,9 @@ func TestSeparatesDevicesThatShareAnAgentAddress(t *testing.T) {
 		bootSeconds float64
 		sequence    uint32
 	}{
-		"two senders":     {otherSender, 9e5, 900_000},
-		"behind a relay":  {testSender, 9e5, 900_000},
-		"booted together": {otherSender, 1e5, 5000},
-		// inputs-6
+		"two senders":             {otherSender, 9e5, 900_000},
+		"behind a relay":          {testSender, 9e5, 900_000},
+		"booted together":         {otherSender, 1e5, 5000},
 		"relay and earlier clock": {testSender, 1e5 - 2, 900},
 		"relay and later clock":   {testSender, 1e5 + 2, 900},
 		"two threads":             {testSender, 1e5, 4900},
@@ -55,7 +54,7 @@ func TestSeparatesDevicesThatShareAnAgentAddress(t *testing.T) {
 	}
 }
 
-// inputs-6: the second stream has the higher numbers or the lower ones, and loses a datagram in epoch 3.
+// The second stream has the higher numbers or the lower ones, and loses a datagram in epoch 3.
 func TestTracksLossOfEachStreamOfOneIdentity(t *testing.T) {
 	for _, sequence := range []uint32{900, 9000} {
 		second := sendFrom(testSender, 1e5-2, generateSeries(testAgent, sequence, 0.1, 51, 0.5, repeatSamples(buildSample(1, 1, 2))))
@@ -76,7 +75,7 @@ func TestDatagramBeyondReorderWindowCounts(t *testing.T) {
 	}
 }
 
-// inputs-10: the agent stops after 15 s, and continues with another uptime and other numbers.
+// The agent stops after 15 s, and continues with another uptime and other numbers.
 func TestSuccessorReplacesStoppedExporter(t *testing.T) {
 	for name, test := range map[string]struct {
 		resumeSeconds float64
@@ -167,7 +166,7 @@ func TestUnknownSenderAltersNoCount(t *testing.T) {
 			totals := replayEpochs(newTestReceiver(config), 9, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1, 0, 91)), test.datagrams)[1:]
 			assertEpochs(t, name, totals, test.expected[index], 20_000)
 			for _, total := range totals {
-				// K20: the loss holds what the sender has stated.
+				// The loss holds what the sender has stated.
 				isBounded := total.Missing != "" || total.LostPackets == 0 || total.LostPackets >= test.statedPackets && total.LostPackets <= 3*test.statedPackets
 				if total.PacketCount != 20_000 || !isBounded {
 					t.Errorf("%s: totals are %+v, expected 20000 packets and any loss to be 1 to 3 times %d", name, total, test.statedPackets)
@@ -203,7 +202,7 @@ func TestOnlyOperatorForgetsDeadExporter(t *testing.T) {
 	runEdge("it stays forgotten", config, "dc", healthy)
 }
 
-// testcore-7: the edge runs, and counts again once the file is repaired or deleted.
+// The edge runs, and counts again once the file is repaired or deleted.
 func TestDamagedRosterMakesEpochsMissing(t *testing.T) {
 	for _, content := range []string{"", "\x00\x00\x00", "- address: [\n"} {
 		config := Config{DataDirectory: t.TempDir()}
@@ -227,7 +226,7 @@ func TestDamagedRosterMakesEpochsMissing(t *testing.T) {
 	}
 }
 
-// K20: the second exporter has 400,000 packets in each epoch, and the first 20,000.
+// The second exporter has 400,000 packets in each epoch, and the first 20,000.
 func TestUnmeasuredExporterIsMissingOrBounded(t *testing.T) {
 	sendCounters := func(i uint32) [][]byte { return [][]byte{buildCounters(1, 400_000*i, 0, 0)} }
 	for name, test := range map[string]struct {
