@@ -21,3 +21,15 @@ func TestQueriesAreLimitedUntilReadyAndAfterALateEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestScansWaitForAnEpochThatIsOnTime(t *testing.T) {
+	const readyEpoch traffic.Epoch = 1000
+	var progress Progress
+	progress.recordFleetReady(readyEpoch)
+	for epoch := readyEpoch; epoch < readyEpoch+2*maxScanDelayCount; epoch++ {
+		expected := readyEpoch < epoch && epoch <= readyEpoch+maxScanDelayCount
+		if actual := progress.shouldDeferScanAt(epoch.End().Add(maxMergeDeadline)); actual != expected {
+			t.Errorf("after %d late epochs, scans are deferred: %t", epoch-readyEpoch, actual)
+		}
+	}
+}

@@ -102,7 +102,7 @@ func (l *Loads) PrecomputeLoads(ctx context.Context) {
 		state := l.store.State()
 		newest := l.progress.FindNewestEpoch(state)
 		for _, epoch := range state.StoredEpochs() {
-			if epoch < newest && epoch > newest-api.MaxLoadEpochCount && ctx.Err() == nil && !l.progress.ShouldDeferWork() {
+			if epoch < newest && epoch > newest-api.MaxLoadEpochCount && ctx.Err() == nil && !l.progress.ShouldDeferScan() {
 				if _, err := l.sumRegionLoads(state, epoch, traffic.Ingress); err != nil {
 					return err
 				}

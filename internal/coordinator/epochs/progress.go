@@ -38,6 +38,9 @@ const idleLeadTime = time.Second
 // recoveryEpochCount lets backfill and history catch up after a late epoch.
 const recoveryEpochCount = 12
 
+// maxScanDelayCount is the number of consecutive late epochs for which ShouldDeferScan holds.
+const maxScanDelayCount = 6
+
 // liveEpochCount is the number of highest epochs that the leader merges before any query, and never evicts.
 const liveEpochCount = 2
 
@@ -136,6 +139,23 @@ func (p *Progress) ShouldDeferWork() bool { return p.shouldDeferWorkAt(p.clock.R
 
 func (p *Progress) shouldDeferWorkAt(now time.Time) bool {
 	return ingest.IsNearBoundary(now) || p.IsMerging(now) || p.chooseDefaultEpochAt(now) < traffic.EpochAt(now)-1
+}
+
+// ShouldDeferScan is ShouldDeferWork for a new leader's scan of the retained summaries, which has no deadline. That also
+// waits while the last epoch was late on any shard, unless more than maxScanDelayCount were, as when a shard is down.
+func (p *Progress) ShouldDeferScan() bool { return p.shouldDeferScanAt(p.clock.ReadClock()) }
+
+func (p *Progress) shouldDeferScanAt(now time.Time) bool {
+	lateCount := int64(traffic.EpochAt(now)-1) - p.fleetReadyEpoch.Load()
+	return p.shouldDeferWorkAt(now) || 0 < lateCount && lateCount <= maxScanDelayCount
+}
+
+// WaitForScanTime is WaitForIdleTime that also waits while ShouldDeferScan.
+func (p *Progress) WaitForScanTime(ctx context.Context) error {
+	for p.WaitForIdleTime(ctx) == nil && p.ShouldDeferScan() {
+		wait.Sleep(ctx, readyPollInterval)
+	}
+	return ctx.Err()
 }
 
 // idleOffsets are the times after a boundary at which ShouldDeferWork can become false, or an epoch finished.

@@ -71,7 +71,7 @@ func (p *Service) adoptMovedLoads(ctx context.Context, adoptedNumber *uint64) er
 
 // ReadStoredLoads implements peerpb.CoordinatorServer. It needs no quorum, since a plan can do without the newest loads.
 func (p *Service) ReadStoredLoads(ctx context.Context, request *peerpb.StoredLoadsRequest) (*peerpb.StoredLoads, error) {
-	loads, err := p.readEdgeLoads(ctx, roaring.BitmapOf(request.EdgeIds...))
+	loads, err := p.readEdgeLoads(ctx, roaring.BitmapOf(request.EdgeIds...), p.epochs.WaitForIdleTime)
 	reply := &peerpb.StoredLoads{}
 	for direction, stored := range loads {
 		for _, load := range stored {

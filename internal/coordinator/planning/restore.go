@@ -71,7 +71,7 @@ func (p *Service) RestoreEdgeLoads(ctx context.Context) {
 		if planner == restored {
 			return p.adoptMovedLoads(ctx, &adoptedNumber)
 		}
-		loads, err := p.readEdgeLoads(ctx, nil)
+		loads, err := p.readEdgeLoads(ctx, nil, p.epochs.WaitForScanTime)
 		if err != nil {
 			return err
 		}
@@ -90,10 +90,10 @@ func (p *Service) RestoreEdgeLoads(ctx context.Context) {
 }
 
 // readEdgeLoads returns the stored loads of the forecast.RiseEpochCount epochs that ended last, in ascending order.
-// edges may be nil for all. It pauses around the boundaries, where a failover or a move would start it.
-func (p *Service) readEdgeLoads(ctx context.Context, edges *roaring.Bitmap) (loads [traffic.DirectionCount][]allocator.StoredLoad, err error) {
+// edges may be nil for all. It calls pause before each epoch, since a failover or a move would start it around a boundary.
+func (p *Service) readEdgeLoads(ctx context.Context, edges *roaring.Bitmap, pause func(context.Context) error) (loads [traffic.DirectionCount][]allocator.StoredLoad, err error) {
 	current := traffic.EpochAt(p.clock.ReadClock())
-	for epoch := current - forecast.RiseEpochCount; epoch < current && p.epochs.WaitForIdleTime(ctx) == nil; epoch++ {
+	for epoch := current - forecast.RiseEpochCount; epoch < current && pause(ctx) == nil; epoch++ {
 		stored := p.store.State().Epoch(epoch).Stored
 		if edges != nil {
 			stored = roaring.And(stored, edges)
