@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -41,8 +42,8 @@ const (
 	logMemTableBytes, stateMemTableBytes = 4 << 20, 16 << 20
 	// defaultSegmentBytes is about the space that each class of segments holds beyond what is referred to.
 	defaultSegmentBytes = 16 << 20
-	// blockCacheBytes is the state's. Pebble subtracts the memtables from the size of its cache.
-	blockCacheBytes = 8 << 20
+	// The state's block cache holds the larger of these. Each of its shards must hold several of the largest blocks.
+	minBlockCacheBytes, coreBlockCacheBytes = 8 << 20, 1 << 20
 )
 
 // retainBatchBuffer lets Pebble reuse the buffer of a closed batch. By default it drops one above 1 MiB.
@@ -63,7 +64,8 @@ func (d *directory) openDisk(name string) (*disk, error) {
 	stateOptions.MaxOpenFiles = d.maxOpenFileCount
 	logOptions.MemTableSize = logMemTableBytes
 	stateOptions.MemTableSize = stateMemTableBytes
-	stateOptions.CacheSize = 2*stateMemTableBytes + blockCacheBytes
+	stateOptions.Cache = newStateCache()
+	defer stateOptions.Cache.Unref()
 	// Pebble makes a flushable ingestion durable only through the write-ahead log.
 	stateOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	stateOptions.EnsureDefaults()
@@ -98,6 +100,18 @@ func (d *directory) openDisk(name string) (*disk, error) {
 	opened.state = state
 	opened.stateOptions = stateOptions
 	return opened, nil
+}
+
+// newStateCache returns a block cache with four shards for each core. Pebble gives a cache of its real size only four in
+// all, whose locks limit a scan to about three cores. See journal/percentiles-of-all-customers.md.
+func newStateCache() *pebble.Cache {
+	const minShardedCoreBytes = 16 << 20
+	coreCount := runtime.GOMAXPROCS(0)
+	// Pebble subtracts the memtables from the size of its cache.
+	usedBytes := 2*stateMemTableBytes + max(minBlockCacheBytes, coreCount*coreBlockCacheBytes)
+	cache := pebble.NewCache(int64(usedBytes + coreCount*minShardedCoreBytes))
+	cache.Reserve(coreCount * minShardedCoreBytes) // A reservation allocates nothing, and lasts as long as the cache.
+	return cache
 }
 
 func (d *disk) newOptions(logger *slog.Logger) *pebble.Options {
