@@ -4,6 +4,7 @@
 package catalog
 
 import (
+	"fmt"
 	"maps"
 	"math/bits"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -169,6 +171,14 @@ func (c *Catalog) Clone() *Catalog {
 
 // Version returns the version of the last change.
 func (c *Catalog) Version() uint64 { return c.version }
+
+// CheckCopied returns an error with errortype.ErrNotReady if c has no change, as on a new or an emptied shard.
+func (c *Catalog) CheckCopied(shard int) error {
+	if c.version == 0 {
+		return fmt.Errorf("%w: shard %d has not yet copied the catalog from first_shard_peers", errortype.ErrNotReady, shard)
+	}
+	return nil
+}
 
 // Shard returns the entry of the shard map with the given number. It has no members if there is none.
 func (c *Catalog) Shard(number int) Shard { return c.shards[number] }

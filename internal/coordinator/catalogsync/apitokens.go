@@ -33,8 +33,9 @@ func (a *Admin) describeToken(token catalog.APIToken) api.Token {
 // FindToken implements api.Access.
 func (a *Admin) FindToken(ctx context.Context, tokenHash []byte) (_ api.Token, exists bool, barrierErr error) {
 	_, barrierErr = a.log.ReadState(ctx)
-	token, exists := a.store.State().Catalog.FindAPIToken(tokenHash)
-	return a.describeToken(token), exists, barrierErr
+	current := a.store.State().Catalog
+	token, exists := current.FindAPIToken(tokenHash)
+	return a.describeToken(token), exists, cmp.Or(barrierErr, current.CheckCopied(a.syncer.shard))
 }
 
 func (a *Admin) validateToken(token api.NewToken) error {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -116,7 +117,7 @@ func (r *Router) confirmSubset(ctx context.Context, request *query.Request) erro
 		return err
 	}
 	isNewest, err := r.syncer.ConfirmLabels(ctx)
-	if err != nil {
+	if err = cmp.Or(err, r.store.State().Catalog.CheckCopied(r.shard)); err != nil {
 		return err
 	}
 	// A shard of an earlier release would answer for all of its edges.

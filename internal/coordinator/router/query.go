@@ -214,8 +214,8 @@ func (r *Router) isEdgeEnrolled(current *catalog.Catalog, layer traffic.Layer, n
 // newEngine returns the engine of epoch, with a shard for each of the layer's. newer is as in queryCatalog.
 func (r *Router) newEngine(read ownRead, layer traffic.Layer, epoch traffic.Epoch, rangeCount int, newer *atomic.Pointer[peerpb.Sender]) (*query.Engine, error) {
 	state := read.state
-	if state.Catalog.Version() == 0 {
-		return nil, fmt.Errorf("%w: shard %d has not yet copied the catalog from first_shard_peers", errortype.ErrNotReady, r.shard)
+	if err := state.Catalog.CheckCopied(r.shard); err != nil {
+		return nil, err
 	}
 	schema := state.Catalog.Schema(epoch)
 	customers, err := r.customers.LoadNames(schema)

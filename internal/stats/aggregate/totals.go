@@ -114,7 +114,7 @@ func (a *Aggregate) ScanInterfaceNames(visit func(edge traffic.EdgeID, name stri
 				totals, _ := sealed.ListInterfaces()
 				for _, total := range totals {
 					if total.Name != "" {
-						visit(report.Edge, total.Name)
+						visit(report.edge.ID, total.Name)
 					}
 				}
 			}
