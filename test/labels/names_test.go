@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 )
 
@@ -16,7 +15,11 @@ func TestInterfaceNamesOutlastTheSummaries(t *testing.T) {
 		f := startFleet(t, 3*time.Minute)
 		start := time.Now().Truncate(time.Minute).Add(-time.Minute)
 		must(f.Admin().MoveRegions(t.Context(), []string{"ams"}, 0))
-		time.Sleep(coordinator.DefaultRetention + 2*time.Minute)
+		previous := f.Shards[1][0]
+		previous.Stop()
+		previous.Config.Retention = 2 * time.Minute
+		previous.Start()
+		time.Sleep(4 * time.Minute)
 		period := url.Values{"start": {start.Format(time.RFC3339)}, "end": {start.Add(3 * time.Minute).Format(time.RFC3339)}}.Encode()
 		f.checkAnswer(f.Admin(), "dimension=edge+interface&region=ams&"+period, true)
 		f.checkAnswer(f.Admin(), "dimension=interface+dst_port&region=ams&source=rows&"+period, false)
