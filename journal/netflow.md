@@ -19,6 +19,7 @@ RFC 7011 numbers a message by the records before it, options records included. p
 
 1. The first version kept all four numberings as candidates, and dropped those that a pair of datagrams refuted. A test with datagrams of 1, 2, (3, lost) and 4 records then showed no loss: softflowd's numbering explained the gap exactly. Quiet exporters would meet that often.
 2. Now one numbering is in force. If only another explains a pair, it takes over, and the gap stands until a later pair refutes the old one too. A loss can hide only behind two coincidences in a row.
+3. Of several numberings that explain a pair, the first was taken. If most datagrams have equal sizes, two wrong ones then alternated, with a gap at each template refresh. Now the one that has failed least is taken. Sixteen quiet softflowd processes each sent to both versions for 16 epochs: four had recurring gaps before, and none after. In both versions, four began with 2 to 7 epochs of `template_unconfirmed`, which a single false gap causes.
 
 sFlow's tracker is a window of 64 datagram numbers, tied to its rules for agents that share an identity. It cannot hold ranges of records, so only the socket, the lists, the digests of duplicates, the detection of silence and the bound of loss are shared, in `input/telemetry`.
 

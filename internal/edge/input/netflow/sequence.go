@@ -1,7 +1,6 @@
 package netflow
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -68,6 +67,8 @@ type sequenceTracker struct {
 	latest position
 	// numbering has replaced previousNumbering, because only it explained two consecutive datagrams.
 	numbering, previousNumbering numbering
+	// mismatchCounts has, by numbering, the consecutive pairs of datagrams that it has not explained.
+	mismatchCounts [numberingCount]uint64
 	// next is the number that follows the latest datagram, by numbering. isNextExact is unset after a partial one.
 	next        [numberingCount]uint32
 	isNextExact bool
@@ -157,7 +158,7 @@ func (t *sequenceTracker) observe(h *header, u usage, now time.Time, index datag
 				isProvisional: true,
 			})
 		}
-		t.previousNumbering, t.numbering = t.numbering, numbering(bits.TrailingZeros8(matches))
+		t.previousNumbering, t.numbering = t.numbering, t.chooseNumbering(matches)
 	case advance < 0:
 		return false, true
 	default:
@@ -166,9 +167,26 @@ func (t *sequenceTracker) observe(h *header, u usage, now time.Time, index datag
 			endIndex: index,
 		})
 	}
+	for n := range numberingCount {
+		if canCompare && matches>>n&1 == 0 {
+			t.mismatchCounts[n]++
+		}
+	}
 	t.next, t.isNextExact = next, !u.isPartial
 	t.latest = position{h.sequence, h.exportSeconds, h.uptime, now}
 	return isConsecutive, false
+}
+
+// chooseNumbering returns the one of matches, which is as in deleteRefutedGap and not 0, that has failed least.
+// A fixed order would alternate between two wrong ones, with a gap at each turn, if most datagrams have equal sizes.
+func (t *sequenceTracker) chooseNumbering(matches uint8) numbering {
+	chosen := numberingCount
+	for n := range numberingCount {
+		if matches>>n&1 != 0 && (chosen == numberingCount || t.mismatchCounts[n] < t.mismatchCounts[chosen]) {
+			chosen = n
+		}
+	}
+	return chosen
 }
 
 // deleteRefutedGap takes the bits 1 << n of the numberings n that explain the latest two datagrams.
