@@ -134,6 +134,7 @@ func (w *world) repairAbsentHost(h *host) {
 		}
 	}
 	h.earliestEpoch = min(h.earliestEpoch, max(spanStart, w.hosts[0].firstEpoch))
+	w.readMoves() // A region without an edge was not listed, so a lost move of it shows only now.
 	w.repairEnrolledHost(h, traffic.Edge{Region: first.region, Directions: first.listDirections()})
 }
 
