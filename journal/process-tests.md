@@ -211,7 +211,7 @@ A scenario is a file below `test/scenarios/testdata`. Parentheses hold a script'
 | rejoin_makes_load_unknown (plain, --last-count) | testthird-1, testthird-2 | covered | TestLostEpochsWaitForTheJoinAndNameTheRemovedEdge, TestEndedJoinOmitsEpochsInWhichItsRemovedEdgeIsMissing |
 | rejoin_makes_load_unknown (--expired) | testthird-1 | covered | TestEndedJoinWeighsAsTheLoadThatItStates |
 | rejoin_peak_unknown_to_planner | testalloc-1 | covered | TestPlanKeepsTheEdgeBudgetAtAReportedPeak, TestEdgeReportsItsPeakToEachNewLeader |
-| removal_in_partition | fleet-10 | covered | TestRemovalsThatAShardCopiesLate |
+| removal_in_partition | fleet-10 | covered | TestRemovalsThatAShardCopiesLate, removal-of-a-silent-edge-keeps-its-date |
 | removed_host_fails_to_start | testroster-1 | covered | TestRemovedHostIsExpectedFromItsFailedStart |
 | removed_host_returns | fleet-2 | ported | removed-host-with-a-token-joins-again, TestRemovedHostJoinsAgain |
 | removed_host_returns (--clone) | fleet-2 | covered | TestRemovedHostJoinsAgain, TestRemovedEdgeIsToldSoAndListed |
@@ -385,7 +385,7 @@ A scenario is a file below `test/scenarios/testdata`. Parentheses hold a script'
 | leaving_host_never_repeats_join | testrejoin-1 | covered | TestLeavingHostRepeatsALostJoin |
 | leaving_host_never_repeats_join (--same-epoch) | testrejoin-2 | covered | TestBlindSpanMarksEveryScopeFromTheBackupThroughTheConfirmation |
 | lost_join_never_rejoins | testadmin-1 | covered | TestLostJoinIsRepeatedAfterTheConfirmation, TestHostRepeatsALostJoinAndDeliversItsSpool |
-| lost_join_never_rejoins (--crash) | testadmin-1 | covered | TestStoppedHostRepeatsALostJoin |
+| lost_join_never_rejoins (--crash) | testadmin-1 | covered | TestRestartedHostRepeatsALostJoinAndDeliversItsSpool, TestStoppedHostRepeatsALostJoin |
 | old_backup_loses_retention | testadmin-8 | covered | TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention |
 | old_backup_stalls_ranges (plain, --regions) | testadmin-6 | covered | TestEpochsWithoutSummariesShareACommand, TestNewEpochsAreCountedBeforeAnOutageIsRecorded |
 | overlapping_backups (--kill) | testlinks-3 | kept | processes.overlapping_and_killed_backups_harm_no_other_file |
@@ -463,7 +463,7 @@ A scenario is a file below `test/scenarios/testdata`. Parentheses hold a script'
 | as_of_excludes_earlier_summaries | testledger-6 | covered | TestGapsOfAnotherEdgeOfTheNameAreNotCounted |
 | as_of_is_repeated | testledger-8 | covered | TestDateThatIsInForceOverwritesNothing |
 | as_of_is_repeated (--enrolled-again) | testledger-9 | covered | TestRepeatedEndDoesNotEraseTheNextEdgeOfTheName |
-| as_of_without_effect | record-2 | covered | TestRemovalsThatAShardCopiesLate |
+| as_of_without_effect | record-2 | covered | TestRemovalsThatAShardCopiesLate, removal-of-a-silent-edge-keeps-its-date |
 | backdated_add_in_partition | testcore-3 | covered | TestShardWithoutTheFirstMarksTheEpochsAfterARecentRemoval |
 | backdated_add_in_partition (--immediate) | testcore-3 | covered | TestBackdatedEnrollmentOutlastsTheRefreshOfAnUnreachableShard |
 | cut_off_shard_serves_stale_catalog | testledger-4 | covered | TestCutOffShardRefusesToListItsCopyOfTheCatalog |

@@ -103,11 +103,30 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | The scenario `known-bug-future-summary-blocks-moves` became `fences/future-summary-*`, and `limit-empty-refuses-...` became `empty-shard-that-no-backup-has` | Stricter in what they expect: success, and exact answers. **Weaker** in one trigger: no scenario had an edge whose clock is wrong from its start. `future-summary-of-an-edge-that-stays-ahead` has the earlier steps again, and passes. The second scenario keeps its steps and its refusal, apart from having three members. |
 | The script's `crash-leader` stops after one coordinator | As strict for its one scenario, which asserts complete and bundled answers under a new leader. The further crashes were accidental. |
 | `TestLeaderThatEdgesCannotReachGivesWay` lets a virtual clock run, where it stepped one epoch every 2 s | Stricter in time: the leader must give way within 6 epochs, not 30. **Weaker** in its workload: the streams sent every 50 ms, and now send once an epoch again. With the transfer disabled, it fails. |
-| The test of an amendment's lifetime starts after 397 days, not one | Follows a fix; it checks the same two sides of the limit. Not checked by anyone else yet. |
+| The test of an amendment's lifetime starts after 397 days, not one | Follows a fix; it checks the same two sides of the limit. Stricter, by a second reader: the test now states the lifetime itself. |
 
 ## `test/finds`
 
 Its scripts were deleted, ported or rewritten on one harness. [That file](process-tests.md) lists each case, and what became weaker.
+
+A second reader, which wrote none of them, checked that list. Its verdicts are model-labelled, and come from reading: it removed no fix.
+
+| Check | Size | Verdict |
+| --- | --- | --- |
+| Each old case is in the list, with its variant | All 454, by a script | None is absent or added. |
+| Each named test exists, and has no skip or build tag of its own | All, by a script | They do. |
+| The stated trigger of a covered case against its first two tests, of which long ones were read only in part | 228 of the 399 first listed: all 218 of the groups `loss` and `answers`, and 10 others drawn with the seed 48 | 225 are covered. `lost_join_never_rejoins --crash` had no test of a restart, and now has. `removal_in_partition` and `as_of_without_effect` named a test without `--as-of`, and now also name the scenario that has it. |
+| The kept cases against their scripts | All 42 | As strict or stricter, with the same faults. `many_leaves` runs only with `--slow`, which CI does not pass; CI never ran it. `pinned_restart_gives_rule_error` requires the documented limit. |
+
+The other 171 covered cases, on alerts, outages, rates and limits, were not read. The deletion is **weaker** as that file states: most covering tests check one part, and not the processes together.
+
+| Later change | Verdict |
+| --- | --- |
+| `restore_repeats_alerts` is listed as gone | **Weaker** than release 0.4, which repeated only the last 30 minutes' alerts and those of late minutes. The manual states the limit, and a test pins it. |
+| The case of a corrupt footer damages every blob file, not only the newest | Stricter: the fault always occurs, and the expectations are the same. |
+| The tests of softflowd wait until the edge's socket is bound | As strict: no expectation or later fault changed. They no longer have, by chance, an exporter that starts before its edge. |
+| The mutant "no boundary rule" follows the new parameter of `observeLoad` | As strict: the same edit at the same point. |
+| `TestDuckDBReadsAnExport` expects seven epochs of a stopped edge's rows, not six | By the second reader itself. That edge now sends its last rows, and both counts are exact. |
 
 ## NetFlow templates, and the reasons of a gap
 

@@ -11,3 +11,5 @@
 **Tests.** `TestCutOffShardGivesNoErrorToTheRulesOfAnotherShard`, with a rule on a region and one on a label. `TestRuleOfAnAbsentShardEvaluatesTheEpochsThatOtherRulesHaveFinished` checks that the skipped rule misses no flood.
 
 **Wrong guesses.** My first test had no rule on the absent shard, and passed. My first fix compared only regions and edges, and a rule on a label still caused the error.
+
+**Still open.** If the shard was stopped instead, for longer than the retention, its return gives that error to the other shards' rules for 10 minutes. It lists epochs that they have deleted. `evaluateLateEpoch` takes each as revised for every rule, and their minutes also become due, probably because `raiseRevision` replaces the other shards' evaluated revisions. No flood was missed in 12 variants of the outage. `TestKnownBugRestartedShardGivesAnErrorToTheRulesOfAnotherShard` shows it.

@@ -229,3 +229,19 @@ func TestRuleOfAnAbsentShardEvaluatesTheEpochsThatOtherRulesHaveFinished(t *test
 		f.expectLateErrors()
 	})
 }
+
+// Shard 1 returns with epochs that shard 0 has evaluated and deleted. Once this fails because
+// the rule Fra has no error, remove Fra from the expected errors, and the known issue.
+func TestKnownBugRestartedShardGivesAnErrorToTheRulesOfAnotherShard(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, twoShards, "fra-1", "ams-1")
+		f.setRules(newRule("Fleet", "", ""), newRule("Fra", "fra", ""), newRule("Ams", "ams", ""))
+		f.StopShard(1)
+		f.scheduleFlood("ams-1", 1)
+		time.Sleep(4 * time.Minute)
+		f.StartShard(1)
+		time.Sleep(3 * time.Minute)
+		f.expectFirings("Ams 443 late", "Fleet 443 late")
+		f.expectLateErrors("Fleet", "Ams", "Fra")
+	})
+}
