@@ -126,6 +126,8 @@ The other 171 covered cases, on alerts, outages, rates and limits, were not read
 | The case of a corrupt footer damages every blob file, not only the newest | Stricter: the fault always occurs, and the expectations are the same. |
 | The tests of softflowd wait until the edge's socket is bound | As strict: no expectation or later fault changed. They no longer have, by chance, an exporter that starts before its edge. |
 | The mutant "no boundary rule" follows the new parameter of `observeLoad` | As strict: the same edit at the same point. |
+| The model reads the regions' shards again after it repeats an enrollment | Slightly looser: it takes the cluster's placement as given at one more point of a recovery, which it must, since a region without an edge is not listed. Counts are checked as before, and a remaining fence fails. |
+| The mutant "a further shard leaves no blind span" moved to `TestLostPendingJoinMatchesModel` | Stricter: the same edit, which 24 random seeds no longer found. The second reader ran it, and it is found. |
 | `TestDuckDBReadsAnExport` expects seven epochs of a stopped edge's rows, not six | By the second reader itself. That edge now sends its last rows, and both counts are exact. |
 
 ## NetFlow templates, and the reasons of a gap
