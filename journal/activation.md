@@ -2,7 +2,7 @@
 
 ## Problem
 
-Of 318 recorded bugs, 60 concerned recovery and the catalog, as did 13 of the first 17 known issues. A restored shard 0 took changes before it had the longest log, so the catalog forked. The system then merged the branches, renumbered customers, and guessed the dates of repeated changes from summaries and reports. Each fix added a case, and the next tester found the gap between two cases. A restored shard also guessed from its addresses whether it was a drill.
+Of 318 recorded bugs, 60 concerned recovery and the catalog, as did 13 of the first 17 known issues. A restored shard 0 took changes before it had the longest log, so the catalog forked. The system then merged the branches, renumbered customers, and guessed the dates of repeated changes from summaries and reports. Each fix added a case, and the next review found the gap between two cases. A restored shard also guessed from its addresses whether it was a drill.
 
 ## Decision
 

@@ -73,7 +73,7 @@ A summary that arrives over 30 minutes late makes the rules scan its minute of h
 
 | Option | Result |
 | --- | --- |
-| Treat a refill as any late summary | My first choice, since an acknowledgement does not prove that the rules had the epoch. It brought back a fixed bug: `restore_repeats_alerts.py` notified again of an old flood. After a nightly backup, that is a day's attacks at once, during a recovery. |
+| Treat a refill as any late summary | My first choice, since an acknowledgement does not prove that the rules had the epoch. It brought back a fixed bug: [`restore_repeats_alerts.py`](process-tests.md) notified again of an old flood. After a nightly backup, that is a day's attacks at once, during a recovery. |
 | Mark a refill, and start no scan for it | Chosen. No epoch is evaluated less than before refill existed, when those summaries stayed lost. |
 
 The last 30 minutes are still evaluated by their revisions, and can repeat an alert after a restore of the first shard, as they could before. A flood is missed if its shard acknowledged it while the rules were down, was then lost too, and is refilled over 30 minutes later. Spooled summaries of the outage still start a scan of their own minutes.

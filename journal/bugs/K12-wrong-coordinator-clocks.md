@@ -1,6 +1,6 @@
 # K12, K13, testcore-2, testcore-5: dates from wrong clocks and from ages
 
-**Found by** the fault checks (K12, K13), reproduced by the tester of the known bugs, and by the tester of the core (the others).
+**Found by** the fault checks (K12, K13), reproduced by the review of the known bugs, and by the review of the core (the others).
 
 **Symptoms.** All gave complete, short answers.
 - K12: a stopped member's last reading and one running clock were 50 s ahead, and an enrollment was dated five epochs late.

@@ -1,6 +1,6 @@
 # K14, testcore-1, testcore-4, testcore-8, testcore-12: summaries under a wrong clock
 
-**Found by** the author of the clock check (K14, as a documented limit), and the tester of the core (the others). Scripts: `k14_offline_edge_wrong_clock.py`, `edge_forgets_clock_offset.py`, `slow_clock_withdraws_summaries.py`, `slow_probe_hides_clock_offset.py` and `lone_coordinator_clock.py`.
+**Found by** the work on the clock check (K14, as a documented limit), and the review of the core (the others). Scripts: [`k14_offline_edge_wrong_clock.py`](../process-tests.md), [`edge_forgets_clock_offset.py`](../process-tests.md), [`slow_clock_withdraws_summaries.py`](../process-tests.md), [`slow_probe_hides_clock_offset.py`](../process-tests.md) and [`lone_coordinator_clock.py`](../process-tests.md).
 
 **Symptoms.**
 - K14: an edge that started 20 s ahead and reached no coordinator spooled a burst into the wrong epoch. Both epochs read as complete.
@@ -23,7 +23,7 @@
 
 The first version skipped such epochs only while the clock was off, and still failed the script of testcore-4: the step that corrects the clock seals the open epoch as `clock_step`.
 
-The tester of this change found four losses in it, with `lone_clock_condemns_held.py` (testedge-1), `held_summary_withdraws_after_reboot.py` (testedge-2), `slow_clock_reboot_withdraws.py` (testedge-4) and `reboot_discards_held_spool.py` (testedge-5).
+The review of this change found four losses in it, with [`lone_clock_condemns_held.py`](../process-tests.md) (testedge-1), [`held_summary_withdraws_after_reboot.py`](../process-tests.md) (testedge-2), [`slow_clock_reboot_withdraws.py`](../process-tests.md) (testedge-4) and [`reboot_discards_held_spool.py`](../process-tests.md) (testedge-5).
 
 - I had let any leader's reading decide, on the guess that a leader has a quorum's clocks. But the reading could be from when it was alone, and a quorum of two takes the earlier clock. Edges with right clocks discarded their held spools.
 - After a reboot the edge sent the replacement. If a read-only disk had kept it from recording that it sent the summary, that withdrew an acknowledged one. So did a replacement machine with a slow clock. It now sends nothing.
@@ -33,7 +33,7 @@ The tester of this change found four losses in it, with `lone_clock_condemns_hel
 
 **Cost.** The spool has a fourth kind of record. A held summary is written twice. A host that boots twice within one outage, or a process that starts twice in it on a system without a boot ID, loses those epochs, although its clock may have been right: nothing can verify it. An edge that is connected does no more work.
 
-**Third pass (testsecond-1).** The tester of the follow-up changes put an edge and a coordinator on one machine, whose clock came back 20 s ahead. Two readings were needed to condemn a clock, and one, or a tie, to confirm it, so the shifted epochs were complete. A tie, or a lone coordinator that does not lead, now only keeps an earlier confirmation (`TestOnlyALeaderOrAMajorityOfReadingsConfirmsAClock`). My first version trusted any leader at once, and the script still failed: the wrong coordinator won the election before the edge had dialed the others. A lone leader now counts after 25 s. Cost: an edge that boots and reaches only the leader is late by that time, and one that boots while two coordinators disagree and the third is down is missing until the tie ends. A leader with a wrong clock still confirms an equally wrong edge that reaches no other coordinator.
+**Third pass (testsecond-1).** The review of the follow-up changes put an edge and a coordinator on one machine, whose clock came back 20 s ahead. Two readings were needed to condemn a clock, and one, or a tie, to confirm it, so the shifted epochs were complete. A tie, or a lone coordinator that does not lead, now only keeps an earlier confirmation (`TestOnlyALeaderOrAMajorityOfReadingsConfirmsAClock`). My first version trusted any leader at once, and the script still failed: the wrong coordinator won the election before the edge had dialed the others. A lone leader now counts after 25 s. Cost: an edge that boots and reaches only the leader is late by that time, and one that boots while two coordinators disagree and the third is down is missing until the tie ends. A leader with a wrong clock still confirms an equally wrong edge that reaches no other coordinator.
 
 ## Drift during an outage
 

@@ -1,6 +1,6 @@
 # K20: the assumed load of an exporter was no bound
 
-Known from the manual, and reproduced by the tester of the known bugs.
+Known from the manual, and reproduced by the review of the known bugs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # K23: a packet loop that had ended read as 0
 
-Known from the manual, and reproduced by the tester of the known bugs: after the loop of an embedded edge had ended, every epoch was complete with a count of 0.
+Known from the manual, and reproduced by the review of the known bugs: after the loop of an embedded edge had ended, every epoch was complete with a count of 0.
 
 ## Cause and fix
 

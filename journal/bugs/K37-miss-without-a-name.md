@@ -18,6 +18,6 @@ My first version kept only each region's largest weight and quantum. It did not 
 
 ## A lead with the same effect
 
-The tester of the control plane saw `explain` state a rounding of 8 where the edge used 79,866, with 256 watches and `summary_bytes: 4096`. The planner ignored the size of a summary with under 128 quanta, which is just what the byte limit produces there. It now learns from every summary that takes over half of the limit, and names `summary_bytes`. The test is `TestPlanStatesTheQuantumOfAFullSummary`.
+The review of the control plane saw `explain` state a rounding of 8 where the edge used 79,866, with 256 watches and `summary_bytes: 4096`. The planner ignored the size of a summary with under 128 quanta, which is just what the byte limit produces there. It now learns from every summary that takes over half of the limit, and names `summary_bytes`. The test is `TestPlanStatesTheQuantumOfAFullSummary`.
 
-The same tester saw 17 of 240 checks of a watch miss. A watch is planned for 19 of 20 epochs, which gives 12 misses with a standard deviation of 3.4. The manual now states that share.
+The same review saw 17 of 240 checks of a watch miss. A watch is planned for 19 of 20 epochs, which gives 12 misses with a standard deviation of 3.4. The manual now states that share.

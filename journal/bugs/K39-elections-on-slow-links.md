@@ -31,7 +31,7 @@ The first two rows have 30 seeds, and the others 200.
 
 ## No new connection above a round trip of 1 s
 
-**Found by** the fixer of the replicas, who read the transport's timeouts. The simulation has no connections, and the earlier runs had opened theirs before the delay began.
+**Found by** the work on the replicas, from reading the transport's timeouts. The simulation has no connections, and the earlier runs had opened theirs before the delay began.
 
 **Symptom.** Behind a proxy with a round trip of 1.8 s, a restarted follower was still `probing` after 60 s. A connection that a storm had closed could likewise not reopen during the storm.
 
@@ -39,7 +39,7 @@ The first two rows have 30 seeds, and the others 200.
 
 **Fix.** The dialer has the 3 s, as an edge's does, and the whole handshake has 9 s. The follower now rejoins after 5.6 s.
 
-**Tests.** `TestConnectionOpensOnSlowLink` and `restart_on_slow_links.py`. Both fail without the fix.
+**Tests.** `TestConnectionOpensOnSlowLink` and [`restart_on_slow_links.py`](../process-tests.md). Both fail without the fix.
 
 **Cost.** A partition that begins in the middle of a handshake can hold that connection for 9 s instead of 3 s.
 
@@ -54,4 +54,4 @@ Calls between shards keep their 2 s, and so open no connection above a round tri
 
 Both cost time and no data: edges spool, and reads are refused.
 
-The test first used `testing/synctest`. That moved the whole package into the race detector's run on one processor, where its real-time tests timed out. It now runs in real time. Its first such version shortened the handshake to 4.5 s, and so passed with a `handshakeTimeout` of 5 s, as a tester found. It has its 8.7 s again. That leaves 0.3 s of the timeout, but the test accepts any of six attempts.
+The test first used `testing/synctest`. That moved the whole package into the race detector's run on one processor, where its real-time tests timed out. It now runs in real time. Its first such version shortened the handshake to 4.5 s, and so passed with a `handshakeTimeout` of 5 s, as a review found. It has its 8.7 s again. That leaves 0.3 s of the timeout, but the test accepts any of six attempts.

@@ -1,6 +1,6 @@
 # A second restore left a shard on its own branch
 
-ID: K4. Found by the developers, as a known limit; a tester reproduced it.
+ID: K4. Found by the implementation work, as a known limit; a review reproduced it.
 
 ## How it showed
 

@@ -26,4 +26,4 @@ On 6.1.197, both programs now load with only `CAP_BPF` and `CAP_NET_ADMIN`, and 
 
 ## A lead about IPsec
 
-The tester of the inputs suspected that packets which are never decrypted build up credit, for which the program then skips others. With `esp4_offload`, 400 packets of an unknown SPI did make it skip the next 400 that GRO had decrypted. The comparison with the interface's counters reported exactly that loss, so the answer was partial and its bounds held; `TestCountsIPsecPacketsOnce` now checks it. I found nothing in the program's helpers that tells a packet decrypted by GRO from one on its second pass.
+The review of the inputs suspected that packets which are never decrypted build up credit, for which the program then skips others. With `esp4_offload`, 400 packets of an unknown SPI did make it skip the next 400 that GRO had decrypted. The comparison with the interface's counters reported exactly that loss, so the answer was partial and its bounds held; `TestCountsIPsecPacketsOnce` now checks it. I found nothing in the program's helpers that tells a packet decrypted by GRO from one on its second pass.

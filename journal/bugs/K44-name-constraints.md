@@ -1,6 +1,6 @@
 # K44: a browser had to trust the cluster's authority for every site
 
-**Found by** the author of the web page, as a documented limit. The tester of the known bugs showed it with `k44_authority_without_constraints.py`.
+**Found by** the work on the web page, as a documented limit. The review of the known bugs showed it with [`k44_authority_without_constraints.py`](../process-tests.md).
 
 **Cause.** The one root certificate had no name constraints.
 

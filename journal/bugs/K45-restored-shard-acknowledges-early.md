@@ -1,6 +1,6 @@
 # A restored first shard acknowledged summaries that it could not judge
 
-ID: K45, K1. Found by the developers, as known limits; a tester reproduced both.
+ID: K45, K1. Found by the implementation work, as known limits; a review reproduced both.
 
 ## How it showed
 

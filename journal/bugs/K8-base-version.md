@@ -1,6 +1,6 @@
 # K8: a delayed API call undid a later change
 
-**Found by** the author of the base version, who documented it as a limit. The tester of the known bugs reproduced it with `k8_delayed_api_call.py`.
+**Found by** the work on the base version, which documented it as a limit. The review of the known bugs reproduced it with [`k8_delayed_api_call.py`](../process-tests.md).
 
 **Symptom.** `POST /edges/remove` waited at a paused follower. It was repeated at the leader, the name was enrolled again, and the follower resumed. The new edge was removed, and answers were complete with 200 of 480 packets.
 
@@ -10,4 +10,4 @@
 
 **Test.** `TestChangeWithoutBaseVersionNeverReachesTheCluster`.
 
-**Cost.** Programs that call these endpoints directly must send the header, and so must the command of b365764 or earlier be replaced. The command of 2b44958 sends it, except in `fleet confirm`. `noisy_rules.py` set its rules without it, and now sends it.
+**Cost.** Programs that call these endpoints directly must send the header, and so must the command of b365764 or earlier be replaced. The command of 2b44958 sends it, except in `fleet confirm`. [`noisy_rules.py`](../process-tests.md) set its rules without it, and now sends it.

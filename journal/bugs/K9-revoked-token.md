@@ -1,6 +1,6 @@
 # K9, K10, K47: the hosts of a revoked token
 
-**Found by** the authors, as documented limits, and reproduced by the tester of the known bugs.
+**Found by** the implementation work, as documented limits, and reproduced by the review of the known bugs.
 
 **Symptoms.** A revocation erased the token's refused hosts, so past answers became complete and short (200 for 480). A later host with that token was in no answer.
 

@@ -1,6 +1,6 @@
 # An activation succeeds without a copy that is still starting
 
-Found by the tester of the recovery, on real processes.
+Found by the review of the recovery, on real processes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # alerts-1: a printed rule had the frame's length less 14, not the IP length
 
-**Found by** the tester of the alerts. Behind a tunnel or on a tagged port, the rule for a SYN flood dropped none of the flood and a third or more of the clients' SYNs, while its signature stated 100% and 0%.
+**Found by** the review of the alerts. Behind a tunnel or on a tagged port, the rule for a SYN flood dropped none of the flood and a third or more of the clients' SYNs, while its signature stated 100% and 0%.
 
 **Cause.** A sample had only its frame length. The signature subtracted an Ethernet header, and widened the range for tags only if no client had a nearby length, which is when it matters least.
 

@@ -1,6 +1,6 @@
 # alerts-11 and testclients-4: outages that raised no shipped alert
 
-**Found by** the testers of the alerts and of the clients. With the first of two shards stopped, only a warning was pending. With every egress-only edge dead, the metrics said complete.
+**Found by** the reviews of the alerts and of the clients. With the first of two shards stopped, only a warning was pending. With every egress-only edge dead, the metrics said complete.
 
 **Cause.** Any shard's `sketchmon_answer_available` satisfied `SketchmonUnavailable`. The egress metrics were written only while an edge covered egress, and ingress counts an exempt edge as covered.
 

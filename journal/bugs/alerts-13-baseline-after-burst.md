@@ -1,6 +1,6 @@
 # alerts-13: a burst hid the next flood from a rule with `window` and `for`
 
-**Found by** the tester of the alerts. After 2 s at 20 times the threshold, 8 s at 3 times it in the next epoch fired nothing.
+**Found by** the review of the alerts. After 2 s at 20 times the threshold, 8 s at 3 times it in the next epoch fired nothing.
 
 **Cause.** The burst's mean became the edge's baseline, so the flood was no rise. Without `for`, that mean fires the alert by itself.
 

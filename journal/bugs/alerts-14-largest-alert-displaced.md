@@ -1,6 +1,6 @@
 # alerts-14: small keys displaced a rule's largest alert
 
-**Found by** the tester of the alerts, with 1,200 keys beside a flood that was 100 times larger.
+**Found by** the review of the alerts, with 1,200 keys beside a flood that was 100 times larger.
 
 **Cause.** A full rule gave up the alert with the oldest epoch, and every in-epoch alert is newer than a lasting one.
 

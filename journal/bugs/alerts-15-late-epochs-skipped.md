@@ -1,6 +1,6 @@
 # alerts-15 and K32: late epochs were dropped without an alert or an error
 
-**Found by** the tester of the alerts, with an outage of 16 minutes and a rule on `dst_addr`. The three pulls of K32 were known, and the order of late epochs was a lead.
+**Found by** the review of the alerts, with an outage of 16 minutes and a rule on `dst_addr`. The three pulls of K32 were known, and the order of late epochs was a lead.
 
 **Cause.** A pull reaches back 15 minutes and rises were retained for 10, against the promised 30. An epoch counted as evaluated after any lasting error, or three incomplete pulls in 75 s. A key had only three runs, so epochs that arrived out of order lost a `for`.
 
@@ -20,7 +20,7 @@ Two designs without a new call between coordinators were rejected on paper. The 
 
 [`too_late_summary.py`](../process-tests.md) shows it on real processes. The notes are in memory, so a leader that is replaced before the next poll loses them. A shard of the previous release has none.
 
-**testdates-2.** The tester of that fix cut a shard off for 36 minutes. The shard accepted a flood on time, so it noted nothing, and a fleet rule had neither an alert nor an error. An evaluation now stores since when its answers have lacked a shard, and has the error once that is 30 minutes ago (`TestShardThatIsAbsentForHalfAnHourGivesTheRuleAnError`). So a shard that stays down gives the fleet's rules an error until it returns.
+**testdates-2.** The review of that fix cut a shard off for 36 minutes. The shard accepted a flood on time, so it noted nothing, and a fleet rule had neither an alert nor an error. An evaluation now stores since when its answers have lacked a shard, and has the error once that is 30 minutes ago (`TestShardThatIsAbsentForHalfAnHourGivesTheRuleAnError`). So a shard that stays down gives the fleet's rules an error until it returns.
 
 ## Late alerts from the minutes of history
 

@@ -1,6 +1,6 @@
 # alerts-16 and K48: the leader acted on a state that it had not tracked
 
-**Found by** the tester of the alerts, and seen in failovers. After a change of its rule, a firing of 60 s was `unrecorded` and 10 s long. A new leader's first post had no signature and a new `startsAt`.
+**Found by** the review of the alerts, and seen in failovers. After a change of its rule, a firing of 60 s was `unrecorded` and 10 s long. A new leader's first post had no signature and a new `startsAt`.
 
 **Cause.** The leader tracked only the states that it wrote. A resolution by `alerts set` was replaced by the next firing unseen, and a new leader delivered before it had read the history.
 

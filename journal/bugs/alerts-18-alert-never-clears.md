@@ -1,6 +1,6 @@
 # alerts-18: an alert never cleared under coarse sampling
 
-**Found by** the tester of the alerts. With sFlow at 1 in 8,192, the upper bound of an absent key was 236 Mbit/s, over a threshold of 200.
+**Found by** the review of the alerts. With sFlow at 1 in 8,192, the upper bound of an absent key was 236 Mbit/s, over a threshold of 200.
 
 **Cause.** Only one epoch's bound could clear an alert.
 

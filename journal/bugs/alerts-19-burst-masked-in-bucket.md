@@ -1,6 +1,6 @@
 # alerts-19: large keys hid the bursts of keys in their hash buckets
 
-**Found by** the tester of the alerts. Beside 150 lasting floods, about one burst in ten on an idle key fired nothing.
+**Found by** the review of the alerts. Beside 150 lasting floods, about one burst in ten on an idle key fired nothing.
 
 **Cause.** A rise was tested against the baseline of one of 1,024 buckets, and a burst is a small part of a flood's.
 

@@ -1,6 +1,6 @@
 # alerts-2: the most permissive baseline decided the verdict
 
-**Found by** the tester of the alerts. A flash crowd after a restart of the service's edge got a rule that dropped the service. Realistic SYNs after an NTP flood got a rule that dropped every client's SYN.
+**Found by** the review of the alerts. A flash crowd after a restart of the service's edge got a rule that dropped the service. Realistic SYNs after an NTP flood got a rule that dropped every client's SYN.
 
 **Cause.** `Find` returned `attack` from any one of three baselines. One that lacked the service's edge made all its traffic a rise, and one with a larger flood diluted the share of the earlier traffic.
 

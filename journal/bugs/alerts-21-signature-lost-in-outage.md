@@ -1,6 +1,6 @@
 # alerts-21: a short shard outage left an alert without a signature for good
 
-**Found by** the tester of the alerts. The flooded edge's shard stopped for 20 s after the firing, and the evidence stayed `inconclusive`, from 1 of 2 edges.
+**Found by** the review of the alerts. The flooded edge's shard stopped for 20 s after the firing, and the evidence stayed `inconclusive`, from 1 of 2 edges.
 
 **Cause.** The four attempts were used in consecutive steps, and any epoch's evidence was final.
 

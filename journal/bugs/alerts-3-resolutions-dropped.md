@@ -1,6 +1,6 @@
 # alerts-3 and alerts-12: resolved alerts beyond 1,000 were forgotten too early
 
-**Found by** the tester of the alerts. Of 1,400 alerts that cleared while Alertmanager was unreachable, 400 stayed active there. With a reachable one, a change of leader fired 400 false late alerts.
+**Found by** the review of the alerts. Of 1,400 alerts that cleared while Alertmanager was unreachable, 400 stayed active there. With a reachable one, a change of leader fired 400 false late alerts.
 
 **Cause.** The limit of 1,000 resolved alerts applied after a failed delivery too, and a resolved alert was the only record that a key had been notified.
 

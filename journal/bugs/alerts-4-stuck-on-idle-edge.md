@@ -1,6 +1,6 @@
 # alerts-4 and K34: an idle edge that stopped kept an alert firing
 
-**Found by** the tester of the alerts, and known for long outages. The alert fired with a rate of 0 until the edge returned, and hid the key's next flood.
+**Found by** the review of the alerts, and known for long outages. The alert fired with a rate of 0 until the edge returned, and hid the key's next flood.
 
 **Cause.** If an edge's last rate could not be read, because it had to be pulled from that edge or its epoch was deleted, the edge was given the alert's whole rate.
 

@@ -1,6 +1,6 @@
 # alerts-7: an Alertmanager that did not reply delayed the others by up to 3 s
 
-**Found by** the tester of the alerts.
+**Found by** the review of the alerts.
 
 **Cause.** One delivery ran at a time, and waited for every URL.
 

@@ -1,6 +1,6 @@
 # alerts-9 and alerts-10: loss was understated
 
-**Found by** the tester of the alerts. A flood that overflowed a sampling edge's ring fired no alert of either kind. An alert also cleared when its edge lost 90% of the flood and then stopped. That loss in a late epoch is never evaluated was a lead.
+**Found by** the review of the alerts. A flood that overflowed a sampling edge's ring fired no alert of either kind. An alert also cleared when its edge lost 90% of the flood and then stopped. That loss in a late epoch is never evaluated was a lead.
 
 **Cause.** A lost sample counted as one packet. A missing edge's last rate was its estimate, without its loss. Only the newest epoch's loss was read.
 

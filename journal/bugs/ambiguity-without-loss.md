@@ -12,13 +12,13 @@ An edge sets the flag only once the cluster has feature version 3, and is degrad
 
 **Tests.** `TestAmbiguityWidensTheBoundsOfACompleteAnswer`, `TestAmbiguityIsSealedOnlyOnceCoordinatorsAcceptIt`, `TestBoundsHoldSegmentsBelowMTU` and `TestPacketWithUndecidedCustomerWidensTheBounds`.
 
-**Second pass.** "Nothing else changes" was wrong, as the tester of the inputs showed three times:
+**Second pass.** "Nothing else changes" was wrong, as the review of the inputs showed three times:
 
 - testinputs-1: an alert cleared during its flood. Its quiet run took the loss from the degraded edges, which ambiguity had left, so the allowance averaged out like noise. A result now carries its uncounted part (`TestAmbiguousPacketsDoNotAverageOut`).
 - testinputs-2: fragments to one shared address silently held back every `below` rule. Only the customer of such a sample is undecided, so only tables, pulls and standing rules that read customers get the allowance. A `below` rule that the allowance still holds back reports an error (`TestOnlyAPullThatReadsCustomersHasTheAmbiguousSamples`, `TestBelowRuleNamesTheAmbiguityThatHoldsItBack`).
 - testinputs-3: a pull thinned its lost samples and not the ambiguous ones, which hid real loss (`TestThinnedRangeKeepsItsLossBesideAmbiguity`).
 
-**Third pass.** The tester of the connectors found four more, all from the first design:
+**Third pass.** The review of the connectors found four more, all from the first design:
 
 | ID | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Spooled summaries waited for as long as retention did
 
-- **Found by:** a tester who read the limits of backfill, as a lead.
+- **Found by:** a review that read the limits of backfill, as a lead.
 - **How it showed:** in a test of one process, a shard that was cut off from the first stopped granting credits for a backlog of 100 epochs. The same holds while the roster is unconfirmed. Those epochs stay partial meanwhile, and are lost if that lasts until the edge's spool drops them, after a day.
 - **Cause:** backfill pauses while the store has over 30 epochs beyond the retention, which was taken for a lag of history. A later fix keeps such epochs on purpose while a late change may need them, so the pause had no end.
 - **Fix:** backfill does not pause while retention is delayed. That delay ends at 4 GiB, and the pause then applies again.

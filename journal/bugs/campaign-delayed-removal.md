@@ -1,6 +1,6 @@
 # A removal that a shard copies late: the other shards omit its summaries
 
-**Found by** the fixer of the replicas, in an instrumented campaign with seed 3102, 100 edges and two shards.
+**Found by** the work on the replicas, in an instrumented campaign with seed 3102, 100 edges and two shards.
 
 **Symptom.** Ten running edges, a whole region, were removed while their shard had no leader. Its next leader acknowledged eight summaries before it copied the removal. For the rest of the run, the first shard's coordinators refused that region and epoch as having no edge, while those of the edges' shard counted it. If the edges are the last of their shard, the fleet's answer is complete and short: 1 instead of 11 in the test.
 

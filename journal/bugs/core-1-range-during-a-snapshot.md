@@ -1,6 +1,6 @@
 # core-1: a range is complete and short while a Raft snapshot is installed
 
-- **Found by:** the tester of the core.
+- **Found by:** the review of the core.
 - **How it showed:** a follower answered 800 of 2,000 packets as complete, with 20 of 20 edge-epochs.
 - **Cause:** a snapshot is installed with an excise, which also removes the keys from an open Pebble snapshot. An absent header read as a region without edges, and the range's proof accepted an edge that any one period covered.
 - **Fix:** two changes.

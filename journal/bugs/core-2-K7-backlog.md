@@ -1,6 +1,6 @@
 # core-2 and K7: the backlog after an outage
 
-**Found by** the tester of the core. K7 was a documented limit.
+**Found by** the review of the core. K7 was a documented limit.
 
 **Symptom.** After an outage of 24 epochs with a retention of 3, 26 epochs were stored, and that fell by one in 10 s. At 4,000 edges, an outage of two hours would fill all three disks.
 
@@ -28,7 +28,7 @@ An edge that was not connected while over 8 GiB of later late summaries were sto
 
 **Tests.** `TestFullLateStoreAcceptsAnEdgeWithinTheDay` and `TestCompactedLateSummariesAreCountedOnce`. With the limit of 8 GiB set to 0, a scenario for the model cut seven hosts off for five minutes, and reconnected them one at a time among random steps. Of 34 seeds, with 842 copies, 33 passed, and the other passed once the model had its [correction for restores](K31-checker-allowances.md).
 
-**At the real limit.** In `late_summaries_past_limit.py`, eight real edges deliver 8.5 GiB of prepared spools to one coordinator. A ninth then delivers the oldest ten minutes, and one of the eight repeats them.
+**At the real limit.** In [`late_summaries_past_limit.py`](../process-tests.md), eight real edges deliver 8.5 GiB of prepared spools to one coordinator. A ninth then delivers the oldest ten minutes, and one of the eight repeats them.
 
 | Coordinator | The ninth edge's 60 summaries | The 60 repeated ones | Counts |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # core-3, core-7, core-9, testcore-10 and testcore-11: disk errors
 
-**Found by** the two testers of the core. The tester of the operator's tools saw the panic of `restore`.
+**Found by** the two reviews of the core. The review of the operator's tools saw the panic of `restore`.
 
 ## Reads: core-9, testcore-10, testcore-11
 

@@ -1,6 +1,6 @@
 # core-3: corrupt data from before a restore could be deleted
 
-**Found by** the tester of the replica's fixes, as a lead from reading the code. A Go test confirmed it.
+**Found by** the review of the replica's fixes, as a lead from reading the code. A Go test confirmed it.
 
 **Symptom.** A member with data from before a restore or a forced recovery found it corrupt at its next start. When the snapshot needed the space, it deleted that data, which may hold commands that no other member has.
 

@@ -1,6 +1,6 @@
 # core-4, core-5 and testoperator-8: members that look healthy
 
-**Found by** the tester of the core, and the second tester of the operator's tools.
+**Found by** the review of the core, and the second review of the operator's tools.
 
 **Cause.** Heartbeats were the only sign of health. They need no disk, fit in small packets, and say nothing of the edges.
 

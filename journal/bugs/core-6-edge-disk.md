@@ -1,6 +1,6 @@
 # core-6, testcore-6, K6: an edge's failing disk
 
-**Found by** the testers of the core (`edge_start_failed_disk.py`, `spool_transient_read_error.py`), and by reading (K6, `k6_data_directory_not_synced.py`).
+**Found by** the reviews of the core ([`edge_start_failed_disk.py`](../process-tests.md), [`spool_transient_read_error.py`](../process-tests.md)), and by reading (K6, [`k6_data_directory_not_synced.py`](../process-tests.md)).
 
 | ID | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
@@ -10,7 +10,7 @@
 
 The first version passed its tests and failed the script: on a read-only disk it opened the file for reading, and then took the `EBADF` of its own write for a fatal error. No Go test has a read-only mount.
 
-The tester of this change found that it had made a passing `EIO` at the start worse (testedge-3, `start_read_error_drops_spool.py`). The edge used to exit and lose nothing. Now it ran with an empty spool, and renamed that over the intact one. Compaction now first reads what the start could not (`TestSpoolThatOpenCannotReadIsNotOverwritten`).
+The review of this change found that it had made a passing `EIO` at the start worse (testedge-3, [`start_read_error_drops_spool.py`](../process-tests.md)). The edge used to exit and lose nothing. Now it ran with an empty spool, and renamed that over the intact one. Compaction now first reads what the start could not (`TestSpoolThatOpenCannotReadIsNotOverwritten`).
 
 Tolerating every error but a newer format, as suggested, would have hidden a wrong owner or path: such an edge would run from memory for good. Those still prevent a start.
 
@@ -18,11 +18,11 @@ A spool that had itself filled the disk could not be compacted, since that needs
 
 **Cost.** A summary on a sector that stays unreadable blocks compaction until it is dropped, after a day.
 
-**Third pass (testsecond-2).** The retry of an unreadable block ran on the epoch loop, at every boundary. The tester of the follow-up changes made that read fail after 7 s, as a real disk does, and every default answer was partial. I had only imagined reads that fail at once. The retry now runs in the background, at doubling intervals (`TestHungReadOfAnUnreadableSpoolDoesNotBlockCompact`).
+**Third pass (testsecond-2).** The retry of an unreadable block ran on the epoch loop, at every boundary. The review of the follow-up changes made that read fail after 7 s, as a real disk does, and every default answer was partial. I had only imagined reads that fail at once. The retry now runs in the background, at doubling intervals (`TestHungReadOfAnUnreadableSpoolDoesNotBlockCompact`).
 
 ## A disk that hangs
 
-**Found by** the author of the fix above, by reading. With each `fsync` blocked, the edge sent nothing, and afterwards those epochs were `paused`.
+**Found by** the work on the fix above, by reading. With each `fsync` blocked, the edge sent nothing, and afterwards those epochs were `paused`.
 
 **Cause.** The spool held its mutex during system calls, and both the epoch loop and the uplink need that mutex.
 
@@ -33,7 +33,7 @@ A spool that had itself filled the disk could not be compacted, since that needs
 | A timeout on each system call, as for a failed write | The sync of a rewritten spool of 256 MiB can take longer, so a slow disk would never become durable again. |
 | A timeout on `Close` | In an embedding program, the late rewrite could replace the file of the next run. |
 
-**Tests.** `TestHungDiskKeepsSummariesSendable`, `TestRewritesDisturbNoConcurrentCall`, and `bad_sector_stalls_every_epoch.py --hang`.
+**Tests.** `TestHungDiskKeepsSummariesSendable`, `TestRewritesDisturbNoConcurrentCall`, and [`bad_sector_stalls_every_epoch.py --hang`](../process-tests.md).
 
 **Cost.** A goroutine and a timer for each write. On a disk that needs over 1 s, a summary is sent before it is durable.
 
@@ -43,7 +43,7 @@ A spool that had itself filled the disk could not be compacted, since that needs
 
 ## An unreadable part lifted the size limit
 
-**Found by** the tester of the follow-up changes, by reading. An unreadable block prevented every rewrite for a day, in which the largest summaries add 12 GB.
+**Found by** the review of the follow-up changes, by reading. An unreadable block prevented every rewrite for a day, in which the largest summaries add 12 GB.
 
 **Fix.** The unreadable part counts as damage once obsolete records take twice `spool_bytes`. It is older than all of those, and a full spool drops its oldest too. A limit on the file's size would not do: a full spool reaches twice its limit before each ordinary rewrite, and a passing read error just then would drop everything. Renaming the file aside would keep it longer, but needs a second file in every read and start.
 

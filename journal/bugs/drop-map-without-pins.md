@@ -10,4 +10,4 @@ The pins that keep a replaced map alive (`inputs-13-replaced-drop-map.md`) exist
 
 Test: `TestDropMapRequiresPinDirectory`.
 
-The case `xdp_second_map.py` lists two TAP devices, which have needed `--distinct-interfaces` since that flag exists, so its edge did not start. It now passes both flags.
+The case [`xdp_second_map.py`](../process-tests.md) lists two TAP devices, which have needed `--distinct-interfaces` since that flag exists, so its edge did not start. It now passes both flags.

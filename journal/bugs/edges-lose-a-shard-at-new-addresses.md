@@ -1,6 +1,6 @@
 # Edges never find a shard that is recovered at new addresses
 
-Found by the tester of the recovery, on real processes.
+Found by the review of the recovery, on real processes.
 
 ## How it showed
 

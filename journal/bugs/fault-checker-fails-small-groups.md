@@ -10,6 +10,6 @@ The product was the first suspect. With every distinct point checked, 615 of 622
 
 **Fix.** A group of series also needs an exact binomial probability under 0.001 to fail. Alone, that would let a small group have one more miss, so series get ten times the budget for true counts.
 
-The first version applied this to every group. The tester who checked it showed that groups of 1 or 2 could then never fail, so the other groups have their former check again. That tester's mutation, which multiplies pulled bounds by 1.2, is caught for series in both directions; the former check would have caught one.
+The first version applied this to every group. The review that checked it showed that groups of 1 or 2 could then never fail, so the other groups have their former check again. That review's mutation, which multiplies pulled bounds by 1.2, is caught for series in both directions; the former check would have caught one.
 
 **Test.** No test checks the checker's false alarm rate. The rates above are calculated.

@@ -1,6 +1,6 @@
 # fleet-1, record-1, fleet-4, record-8: a new edge started at the end of its name's previous one
 
-**Found by** the tester of the control plane and the tester with the record of requests, independently. Two further cases came from a unit test of the catalog.
+**Found by** the review of the control plane and the review with the record of requests, independently. Two further cases came from a unit test of the catalog.
 
 **Symptoms.**
 - fleet-1, record-1: a replacement host was refused while the old one had its name. Those epochs were partial until it joined, and then complete and short for good (10,068 for a true 99,819).

@@ -1,6 +1,6 @@
 # fleet-10, record-2: `--as-of` had no effect after a late copy of the removal
 
-**Found by** the tester of the control plane and the tester with the record of requests, independently.
+**Found by** the review of the control plane and the review with the record of requests, independently.
 
 **Symptom.** An edge was removed while its shard was cut off. `--as-of` with the time of its stop reported success, and the epochs of the partition stayed partial.
 

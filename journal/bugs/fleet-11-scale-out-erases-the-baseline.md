@@ -1,6 +1,6 @@
 # fleet-11: a scale-out erased the hour's lowest load
 
-The tester of the control plane found it. After a fleet had grown from 4 to 8 edges in a surge, 95 of 97 keys missed the target when the surge ended, with no `UNMET`. The tester also suspected that a scale-in freezes the median, which a unit test confirmed.
+The review of the control plane found it. After a fleet had grown from 4 to 8 edges in a surge, 95 of 97 keys missed the target when the surge ended, with no `UNMET`. The review also suspected that a scale-in freezes the median, which a unit test confirmed.
 
 **Cause.** `Memory.Summarize` took an epoch with under 90% of the hour's largest edge count for one that many edges had not reported.
 

@@ -1,6 +1,6 @@
 # fleet-13, fleet-23: `contract set` misstated a cost and an epoch
 
-The tester of the control plane found both.
+The review of the control plane found both.
 
 | ID | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |

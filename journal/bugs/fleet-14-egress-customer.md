@@ -1,6 +1,6 @@
 # fleet-14: `customers set` dropped a customer with only egress, without `--confirm`
 
-**Found by** the tester of the control plane, with `egress_customer_dropped.py`.
+**Found by** the review of the control plane, with [`egress_customer_dropped.py`](../process-tests.md).
 
 **Cause.** `findUsages` queried only the default direction. **Fix.** It queries both.
 

@@ -1,6 +1,6 @@
 # fleet-15, fleet-21: a join was dated after the host's start
 
-**Found by** the tester of the control plane. The cases of refused and pending joins came from a unit test and from reading.
+**Found by** the review of the control plane. The cases of refused and pending joins came from a unit test and from reading.
 
 **Symptoms.** A request that the network held for 35 s dated its host three epochs late, and the host's own retry corrected nothing. A host that arrived with a newer token was not missing before that token's creation. Both left epochs complete and short.
 

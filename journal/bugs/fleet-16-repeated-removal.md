@@ -1,6 +1,6 @@
 # fleet-16: a repeated removal selected a refused host
 
-**Found by** the tester of the control plane.
+**Found by** the review of the control plane.
 
 **Symptom.** The reply to `fleet remove fra-1` was lost. The command's retry removed the refused replacement of that name, which still ran, and answers were complete and short.
 

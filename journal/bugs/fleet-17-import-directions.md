@@ -1,6 +1,6 @@
 # fleet-17: a repeated import ignored changed directions
 
-**Found by** the tester of the control plane.
+**Found by** the review of the control plane.
 
 **Symptom.** After a row was corrected from `ingress` to `both`, `fleet import` reported success. The edge stayed exempt from egress, and answers stayed complete without it.
 

@@ -1,6 +1,6 @@
 # Every query copied a new customer map, in one message
 
-ID: fleet-19, guards-11. Found by the testers of the fleet and of the guards.
+ID: fleet-19, guards-11. Found by the reviews of the fleet and of the guards.
 
 ## How it showed
 

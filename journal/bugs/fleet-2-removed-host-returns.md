@@ -1,6 +1,6 @@
 # fleet-2: a removed host that still runs
 
-**Found by** the tester of the control plane. The retried join came from a unit test of the catalog.
+**Found by** the review of the control plane. The retried join came from a unit test of the catalog.
 
 **Symptom.** An autoscaled host crashed, was removed and booted again, or a clone of its disk left. It retried its revoked credential without end. Answers were complete (10,003 for a true 99,979), and `status` did not list it. A host that was removed before it had the reply to its join did the same.
 

@@ -1,6 +1,6 @@
 # fleet-20, testclients-3: a failed start left no record
 
-**Found by** the tester of the control plane (fleet-20) and the tester of the clients.
+**Found by** the review of the control plane (fleet-20) and the review of the clients.
 
 **Symptoms.** A joining host with a full disk never called a coordinator. An embedded edge whose `Run` failed on the directory's lock joined from its second attempt. In both cases the epochs between were complete and short.
 

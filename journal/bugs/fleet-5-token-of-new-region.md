@@ -1,6 +1,6 @@
 # fleet-5, record-7: the token of a new region listed another shard
 
-**Found by** the tester of the control plane (fleet-5) and the tester with the record of requests (record-7).
+**Found by** the review of the control plane (fleet-5) and the review with the record of requests (record-7).
 
 **Symptoms.** A host that ran while the first shard was down was never known, although its region's shard was up. A host that joined through the first shard during a partition was absent from its own shard's complete answers.
 

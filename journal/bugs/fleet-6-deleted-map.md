@@ -1,6 +1,6 @@
 # fleet-6: edges of a new or returning shard never got the customer map
 
-**Found by** the tester of the control plane, with `deleted_map_blocks_edges.py`.
+**Found by** the review of the control plane, with [`deleted_map_blocks_edges.py`](../process-tests.md).
 
 **Symptom.** After the map had been set three times, the edges of a new shard were `configuration_mismatch` in every count by customer, and logged nothing.
 

@@ -1,6 +1,6 @@
 # fleet-7, fleet-8, fleet-3, fleet-12: one shard's state stood for the fleet's
 
-The tester of the control plane found all four, on clusters of two shards.
+The review of the control plane found all four, on clusters of two shards.
 
 | ID | How it showed | Cause | Fix | Test in `internal/stats/allocator` |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # fleet-9: every epoch in which a host joined missed the fleet's target
 
-The tester of the control plane found it. A host with 100 packets/s and `no_earlier_traffic` sampled its first epoch at 1 in 1,020. Bounds use a scope's largest weight, so 100 of the fleet's 102 keys missed their target, at 3% of the budget and with no `UNMET`.
+The review of the control plane found it. A host with 100 packets/s and `no_earlier_traffic` sampled its first epoch at 1 in 1,020. Bounds use a scope's largest weight, so 100 of the fleet's 102 keys missed their target, at 3% of the budget and with no `UNMET`.
 
 **Cause.** An edge that has not measured its load assumes 3 M packets/s within the built-in allowance. A declared start makes that epoch count.
 

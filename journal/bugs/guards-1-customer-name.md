@@ -1,6 +1,6 @@
 # guards-1: one customer name made every query fail for good
 
-**Found by** the tester of the guards, with `customer_name_joiner.py`.
+**Found by** the review of the guards, with [`customer_name_joiner.py`](../process-tests.md).
 
 **Symptom.** `customers set` accepted the name `Acme` + U+00A0 + U+200C beside `Acme`. Every later query and every `customers set` gave status 500, also after a restart.
 

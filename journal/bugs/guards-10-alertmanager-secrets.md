@@ -1,6 +1,6 @@
 # guards-10 and K46: secrets of an Alertmanager URL were shown and logged
 
-**Found by** the tester of the guards, and known from the manual. A proxy's error page that repeated the URL across its 512th byte left most of a token in `delivery_error`. A token in the path was shown whole.
+**Found by** the review of the guards, and known from the manual. A proxy's error page that repeated the URL across its 512th byte left most of a token in `delivery_error`. A token in the path was shown whole.
 
 **Cause.** The page was cut before whole secrets were searched in it, and the path did not count as a secret.
 

@@ -1,6 +1,6 @@
 # guards-12: a YAML key without a value erased every watch or rule
 
-**Found by** the tester of the guards, with `yaml_empty_list.py`.
+**Found by** the review of the guards, with [`yaml_empty_list.py`](../process-tests.md).
 
 **Cause.** `checkScalar` refused an empty value only where a scalar was expected. `watches:` or `rules:`, with the items commented out or wrongly indented, was an empty list. A test even expected that.
 

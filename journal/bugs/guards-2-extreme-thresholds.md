@@ -1,6 +1,6 @@
 # guards-2 and guards-5: extreme thresholds hung edges, or stopped all rules
 
-**Found by** the tester of the guards. `above: 1e-322` made each edge spin, and `1e200` made every step fail to encode a NaN.
+**Found by** the review of the guards. `above: 1e-322` made each edge spin, and `1e200` made every step fail to encode a NaN.
 
 **Cause.** The quanta follow the threshold. One underflowed to 0, which the edge doubled without end. The square of the other overflowed.
 

@@ -1,6 +1,6 @@
 # guards-3, guards-4: clients without a token exhausted a coordinator's files or memory
 
-**Found by** the tester of the guards, with `api_connection_limit.py` and `api_unfinished_body.py`.
+**Found by** the review of the guards, with [`api_connection_limit.py`](../process-tests.md) and [`api_unfinished_body.py`](../process-tests.md).
 
 **Symptom.** With the documented limit on open files, 1,200 connections to the API ended all three coordinators with `too many open files`. A request whose body never came held its connection and 10 MB of parsed headers without end.
 
@@ -16,7 +16,7 @@
 
 Reads get 429 once 7/8 of the API's connections are busy, so that event streams leave room for admin calls.
 
-The tester of this change found that one silent connection to the peer port delayed a stop by up to two minutes, as it had before (testedge-8, `idle_connection_delays_stop.py`). Closing a listener now closes its unpinned connections. With a limit of 1,024 files, that tester also had 702 of 6,000 requests of 600 keep-alive clients closed, since the API then has about 380 connections.
+The review of this change found that one silent connection to the peer port delayed a stop by up to two minutes, as it had before (testedge-8, [`idle_connection_delays_stop.py`](../process-tests.md)). Closing a listener now closes its unpinned connections. With a limit of 1,024 files, that review also had 702 of 6,000 requests of 600 keep-alive clients closed, since the API then has about 380 connections.
 
 **Tests.** The package `connlimit`, `TestSilentClientsOfThePeerPortAreLimited` and `TestOnlyReadsAreRefusedWhileConnectionsAreScarce`.
 

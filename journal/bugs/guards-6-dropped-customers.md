@@ -1,6 +1,6 @@
 # guards-6: after 8.5 million customers had been dropped, no map was accepted again
 
-**Found by** the tester of the guards, with `dropped_customers.py`.
+**Found by** the review of the guards, with [`dropped_customers.py`](../process-tests.md).
 
 **Symptom.** After two mistaken maps of 4.4 million names, the correct map and the empty one failed with `command of 69289221 bytes exceeds the limit`.
 

@@ -1,6 +1,6 @@
 # guards-7, guards-13: a stored watch made other commands fail
 
-The tester of the guards found both. The tester of the page found the last two rows, as part of page-15.
+The review of the guards found both. The review of the page found the last two rows, as part of page-15.
 
 | ID | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
@@ -9,4 +9,4 @@ The tester of the guards found both. The tester of the page found the last two r
 | page-15 | A watch without traffic was "Unmet ±1,200%". | The verdict divided by an estimate of 0, taken as 1. | Without `min_packets` it is `unknown`. | `TestWatchThatCannotBeCheckedIsUnknown` |
 | page-15 | The shared budget was unknown under Egress and met under Ingress. | The check counted only its own direction's edges as reporting. | It counts both. | `TestDirectionWithoutEdgesHasTheSharedBudgetsVerdict` |
 
-The tester suggested refusing a `min_packets` below 1. With the limit at use such a value is harmless, and refusing it would block later changes to a cluster that has stored one. The fixes cost nothing.
+The review suggested refusing a `min_packets` below 1. With the limit at use such a value is harmless, and refusing it would block later changes to a cluster that has stored one. The fixes cost nothing.

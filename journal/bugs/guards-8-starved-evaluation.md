@@ -1,6 +1,6 @@
 # guards-8 and alerts-8: in-epoch alerts starved the evaluation of epochs, and `alerts set`
 
-**Found by** the testers of the guards and of the alerts. With thousands of keys rising, no epoch was evaluated for minutes, no rule had an error, and `alerts set` failed with a conflict.
+**Found by** the reviews of the guards and of the alerts. With thousands of keys rising, no epoch was evaluated for minutes, no rule had an error, and `alerts set` failed with a conflict.
 
 **Cause.** Three writers compare and swap one value. `FireRises` rewrote it without a pause, so the slower two lost all their attempts. Looking up and moving an alert was linear, which made a step quadratic. A step that failed stored no error.
 

@@ -1,6 +1,6 @@
 # History plans a long refill in quadratic time
 
-Found by the tester of the recovery, in a scenario. It costs only time, and a fifth of it remains.
+Found by the review of the recovery, in a scenario. It costs only time, and a fifth of it remains.
 
 ## How it showed
 

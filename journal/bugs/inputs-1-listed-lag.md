@@ -1,6 +1,6 @@
 # inputs-1, inputs-16: the members of a listed LAG
 
-Found by the tester of the inputs, with constructed datagrams.
+Found by the review of the inputs, with constructed datagrams.
 
 ## How it showed
 

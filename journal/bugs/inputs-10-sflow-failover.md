@@ -1,6 +1,6 @@
 # inputs-10: a failover left the old exporter expected
 
-Found by the tester of the inputs, with constructed datagrams.
+Found by the review of the inputs, with constructed datagrams.
 
 ## How it showed
 

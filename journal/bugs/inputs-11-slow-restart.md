@@ -1,6 +1,6 @@
 # inputs-11: a restart within 10 s lost two epochs if the programs loaded slowly
 
-Found by the tester of the inputs. An edge with 64 interfaces stopped 0.2 s before a boundary and started 9.5 s later. One epoch was `no_summary` for good, although the kernel had counted it, and the next was `started_mid_epoch`.
+Found by the review of the inputs. An edge with 64 interfaces stopped 0.2 s before a boundary and started 9.5 s later. One epoch was `no_summary` for good, although the kernel had counted it, and the next was `started_mid_epoch`.
 
 The kernel had the rates of the open epoch and the next, which covers the promised 10 s only if the new process needs no time. Loading took 2 to 3 s, and the edge then sealed only the first epoch.
 

@@ -1,6 +1,6 @@
 # inputs-12: every segment had the TCP flags of its buffer
 
-Found by the tester of the inputs, with a packet socket on the wire as the reference.
+Found by the review of the inputs, with a packet socket on the wire as the reference.
 
 ## How it showed
 

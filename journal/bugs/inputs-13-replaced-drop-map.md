@@ -1,6 +1,6 @@
 # inputs-13: XDP's drops went uncounted after a new map, or with a short-lived program
 
-Found by the tester of the inputs, on TAP devices, whose driver does not count these drops.
+Found by the review of the inputs, on TAP devices, whose driver does not count these drops.
 
 ## How it showed, and why
 

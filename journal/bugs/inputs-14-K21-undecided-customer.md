@@ -1,6 +1,6 @@
 # inputs-14 and K21: a packet with an undecided customer was in no upper bound
 
-The tester of the inputs found inputs-14. K21 was in the manual.
+The review of the inputs found inputs-14. K21 was in the manual.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # inputs-18: an idle port's rate was forgotten
 
-Found by the tester of the inputs, with constructed datagrams.
+Found by the review of the inputs, with constructed datagrams.
 
 ## How it showed
 

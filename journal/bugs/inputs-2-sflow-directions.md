@@ -1,6 +1,6 @@
 # inputs-2, inputs-8, inputs-15: sFlow samples in the wrong direction
 
-Found by the tester of the inputs, with constructed datagrams.
+Found by the review of the inputs, with constructed datagrams.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # inputs-3, inputs-4 and K16: the comparison with the interface's counters missed large differences
 
-The tester of the inputs found inputs-3 and inputs-4. K16 was in the manual.
+The review of the inputs found inputs-3 and inputs-4. K16 was in the manual.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # inputs-5: UDP buffers to a tunnel's port had wrong totals
 
-Found by the tester of the inputs. A QUIC server with `UDP_SEGMENT` replied to a client on port 6081, and the complete answer had 2,000 of 2,200 packets and 18% too many bytes. Ports 4789 and 8472 were alike.
+Found by the review of the inputs. A QUIC server with `UDP_SEGMENT` replied to a client on port 6081, and the complete answer had 2,000 of 2,200 packets and 18% too many bytes. Ports 4789 and 8472 were alike.
 
 The eBPF program took these ports for a tunnel without a look at the payload, so it counted payload as headers that each segment repeats.
 

@@ -1,6 +1,6 @@
 # inputs-6, inputs-19: datagrams with old numbers were discarded
 
-Found by the tester of the inputs, with constructed datagrams.
+Found by the review of the inputs, with constructed datagrams.
 
 ## How it showed
 
@@ -22,8 +22,8 @@ The new test also showed that a capture that was joined to itself counted twice 
 
 `TestTracksLossOfEachStreamOfOneIdentity`, `TestDatagramBeyondReorderWindowCounts` and `TestSFlowPartsCountOnceInAnyOrder`. Each datagram costs one map insertion, and about 20 bytes for 10 to 20 s. The second stream's loss is not tracked for its first 10 s. Two streams within 64 numbers of each other count fully, but may show false loss.
 
-## What the tester of this change found
+## What the review of this change found
 
-testedge-6 (`analyze_overlapping_parts.py`): with the later part first, an overlap counted twice, and a gap between the parts was unmarked. The digests were consulted only when the uptime went back, and the earlier part restarted the sequence. A capture now consults them always, and sorts its parts by time to count the gaps between them. `TestSFlowPartsCountOnceInAnyOrder` has both cases.
+testedge-6 ([`analyze_overlapping_parts.py`](../process-tests.md)): with the later part first, an overlap counted twice, and a gap between the parts was unmarked. The digests were consulted only when the uptime went back, and the earlier part restarted the sequence. A capture now consults them always, and sorts its parts by time to count the gaps between them. `TestSFlowPartsCountOnceInAnyOrder` has both cases.
 
-A later tester found that three parts in the order 2, 1, 3 or 1, 3, 2 counted right, but read as partial: a forward jump was a gap, even if another part filled it. A capture now keeps each run of consecutive numbers, and replays the runs in the order of their times through the live edge's sequence tracker. That alone gives the absent datagrams. `TestSFlowPartsShowOnlyTheirGapsInAnyOrder` shuffles six parts. Each gap costs 32 bytes.
+A later review found that three parts in the order 2, 1, 3 or 1, 3, 2 counted right, but read as partial: a forward jump was a gap, even if another part filled it. A capture now keeps each run of consecutive numbers, and replays the runs in the order of their times through the live edge's sequence tracker. That alone gives the absent datagrams. `TestSFlowPartsShowOnlyTheirGapsInAnyOrder` shuffles six parts. Each gap costs 32 bytes.

@@ -1,6 +1,6 @@
 # inputs-7, inputs-12: segments of an exported buffer
 
-Found by the tester of the inputs, with constructed datagrams. The author of the eBPF fixes pointed out the flags.
+Found by the review of the inputs, with constructed datagrams. The work on the eBPF fixes pointed out the flags.
 
 ## How it showed
 

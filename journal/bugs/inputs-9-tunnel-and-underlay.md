@@ -1,6 +1,6 @@
 # inputs-9: a VXLAN device and its lower device counted each packet twice
 
-Found by the tester of the inputs. `--interface wire0,overlay` was accepted, and 800 packets gave a complete total of 1,600.
+Found by the review of the inputs. `--interface wire0,overlay` was accepted, and 800 packets gave a complete total of 1,600.
 
 The overlap check read only `IFLA_LINK`, and VXLAN states its device in an attribute of its own. A VXLAN, Geneve or GRE tunnel without a device had the same fault.
 

@@ -1,6 +1,6 @@
 # K15: a conflict after the retention is not marked
 
-- **Found by:** the author of late summaries, and reproduced by the tester of the known bugs.
+- **Found by:** the work on late summaries, and reproduced by the review of the known bugs.
 - **How it showed:** a second host with the same credential delivered after the retention. It got a conflict, and the range stayed complete without its traffic.
 - **Cause:** that outcome changed no state. A summary without a checksum was taken to equal any other.
 - **Fix:** from feature version 3, the conflict goes into the epoch's late index. The late tables then name the edge as degraded, and the answer has `load_unknown`. A resend that cannot be compared is a conflict too.

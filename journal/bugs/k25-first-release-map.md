@@ -1,6 +1,6 @@
 # K25: history of b89c8a0 hides a late customer map
 
-- **Found by:** the author of [range-coverage.md](../range-coverage.md).
+- **Found by:** the work on [range-coverage.md](../range-coverage.md).
 - **How it showed:** by the code, epochs that a cut-off shard of that release summed under the previous map read as complete.
 - **Cause:** its markers have no digest, and were trusted.
 - **Fix:** that release stored in its copy of each change the epoch from which it applied it. A period without a digest that overlaps such a delay is `configuration_mismatch`.

@@ -1,6 +1,6 @@
 # K28: the gap of a late change grows to the whole minute and hour
 
-- **Found by:** the author of the coverage, and reproduced by the tester of the known bugs.
+- **Found by:** the work on the coverage, and reproduced by the review of the known bugs.
 - **How it showed:** a map that a shard copied 25 s late cost 6 of 24 edge-epochs at first, and 18 once the epochs' tables had expired.
 - **Cause:** a table with one invalid epoch is left out whole, and the reader could fall back on its parts only until they expired.
 - **Fix:** the parts of a minute or an hour that is valid in some epochs are kept for as long as any period that encloses them.

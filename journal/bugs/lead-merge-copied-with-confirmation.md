@@ -1,6 +1,6 @@
 # A shard that copied a merge with its confirmation forwarded no summary
 
-A lead of the tester of the merges, reproduced by the fixer of the recovery.
+A lead of the review of the merges, reproduced by the work on the recovery.
 
 **How it showed.** An edge was enrolled on shard 1 after the backup, and again on shard 2 after the restore. Shard 2 was paused while shard 1 returned and the operator confirmed. An epoch that had been complete with 200 packets then had 80, and named the edge as `no_summary`. Its summary stayed on shard 2 until the retention or a restart.
 

@@ -1,6 +1,6 @@
 # A merge dropped a lost peak packet rate
 
-Found by reading, by the fixer of the customer maps. It affects sampling rates and budgets, and no count.
+Found by reading, by the work on the customer maps. It affects sampling rates and budgets, and no count.
 
 **How it showed.** In the test cluster, an edge got `--peak-packet-rate` after the backup, and a new token after the restore. The merge left it with the backup's rate.
 

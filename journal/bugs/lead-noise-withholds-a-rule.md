@@ -1,6 +1,6 @@
 # Sampling noise withholds a rule (open)
 
-**Found by** the fixer of the alerts. `TestVerdictsAndBoundsMatchTrueShares` fails with `-seeds 12`, where it allows no miss.
+**Found by** the work on the alerts. `TestVerdictsAndBoundsMatchTrueShares` fails with `-seeds 12`, where it allows no miss.
 
 **Cause.** With 100 seeds, 28 of 1,300 floods that only double the traffic get no rule, and none of 1,300 at 20 times. In most, the normal traffic seems to have risen too, so the rule seems to miss 8% of the rise. No printed rule of 2,572 is past a limit, and 38 of 3,800 runs miss a 95% bound. The failures are thus the error rate of the statistics, and err towards no rule.
 

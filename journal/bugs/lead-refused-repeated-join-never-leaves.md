@@ -27,7 +27,7 @@ Found by reading, and reproduced with a mock coordinator. It is open: commit 2e3
 
 ## Why the suspension was reverted
 
-Its tester found that it traded a marked gap for an unmarked one. A suspended host that started again stayed unexpected if that start failed on its `lock`, its `spool` or an empty `credential.yaml`. On real processes, the last two gave complete answers with 0 of 500 packets. A suspension that was delayed past a restart also ended the running host's record.
+Its review found that it traded a marked gap for an unmarked one. A suspended host that started again stayed unexpected if that start failed on its `lock`, its `spool` or an empty `credential.yaml`. On real processes, the last two gave complete answers with 0 of 500 packets. A suspension that was delayed past a restart also ended the running host's record.
 
 `reportFailedStart` and `Run` both assume that a host with a credential is expected, and a suspension breaks that invariant. A second attempt needs a stored marker of the suspension, which every failed start reads, and a boot ID in the request.
 

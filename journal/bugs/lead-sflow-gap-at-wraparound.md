@@ -1,6 +1,6 @@
 # A gap that ended at the wraparound of sFlow's sequence was no loss
 
-Found by the tester of the edge, with random captures for `analyze --sflow`.
+Found by the review of the edge, with random captures for `analyze --sflow`.
 
 **How it showed.** A capture lacked the 100 datagrams before number 0, and its answer was complete. A live edge had the same fault.
 

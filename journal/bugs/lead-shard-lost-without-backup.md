@@ -1,6 +1,6 @@
 # A further shard that was lost without a backup had no procedure
 
-Found by the tester of the operator's tools, by reading.
+Found by the review of the operator's tools, by reading.
 
 **How it showed.** Reissued coordinators have no data and never form a group, and a region moves only between running shards.
 

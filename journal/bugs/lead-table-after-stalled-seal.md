@@ -1,6 +1,6 @@
 # A table was sent as complete after its epoch's sealing had stalled
 
-**Found by** the tester of the alerts as a lead, and shown by a unit test.
+**Found by** the review of the alerts as a lead, and shown by a unit test.
 
 **Cause.** An edge has two tables for each rule. Sealing an epoch two epochs late replaced the open epoch's table, which the next sample then began again as complete.
 

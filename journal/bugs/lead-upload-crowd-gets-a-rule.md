@@ -1,6 +1,6 @@
 # A crowd of uploads got a rule that dropped them
 
-**Found by** the tester of the alert fixes, as a lead. Segments of 1,500 bytes with ACK, or PSH and ACK, on a web service without such lengths were a "TCP flood". Release 2b44958 does the same.
+**Found by** the review of the alert fixes, as a lead. Segments of 1,500 bytes with ACK, or PSH and ACK, on a web service without such lengths were a "TCP flood". Release 2b44958 does the same.
 
 **Cause.** Real connections were recognized only by many lengths and many sets of flags. A bulk transfer has one length and two sets.
 

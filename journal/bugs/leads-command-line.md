@@ -1,6 +1,6 @@
 # Three leads in the command line
 
-**Found by** the tester of the clients (the first two) and the tester of the guards, without scripts. Each test showed its lead.
+**Found by** the review of the clients (the first two) and the review of the guards, without scripts. Each test showed its lead.
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |

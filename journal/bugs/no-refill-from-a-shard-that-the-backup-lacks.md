@@ -1,6 +1,6 @@
 # An edge does not refill what a forgotten shard had acknowledged
 
-Found by the tester of the recovery, in a scenario.
+Found by the review of the recovery, in a scenario.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # operator-1, testcore-16: an update after two moves in one epoch
 
-**Found by** the tester of the operator's tools, and the tester of the core (testcore-16).
+**Found by** the review of the operator's tools, and the review of the core (testcore-16).
 
 **Symptom.** After a region moved there and back within one epoch, an edge that entered it was in no roster for one epoch (440 for a true 520, complete). One that left it was expected twice. New directions applied an epoch late, in which egress read as a complete 0.
 

@@ -1,6 +1,6 @@
 # A delayed confirmation confirmed a later recovery
 
-ID: operator-11, record-10. Found by the tester of the operator's tools, and the tester of the record.
+ID: operator-11, record-10. Found by the review of the operator's tools, and the review of the record.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ It has one, and fails if a later change has made the roster unconfirmed. Until a
 
 ## Test
 
-`TestConfirmationAppliesToOneRecovery`, and both `delayed_confirm.py`.
+`TestConfirmationAppliesToOneRecovery`, and both `delayed_confirm.py` (since deleted).
 
 ## Cost
 

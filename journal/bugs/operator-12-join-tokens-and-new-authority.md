@@ -1,6 +1,6 @@
 # operator-12: replacing the authority invalidated every join token
 
-**Found by** the tester of the operator's tools.
+**Found by** the review of the operator's tools.
 
 **Symptom.** After the manual's procedure, new autoscaled hosts failed the TLS handshake for good. Answers were complete without them, and `status` showed nothing.
 

@@ -1,6 +1,6 @@
 # A merge lost the dates of the lost changes
 
-ID: operator-2, K5, testoperator-2, testoperator-6. Found by the testers of the operator's tools; K5 was known.
+ID: operator-2, K5, testoperator-2, testoperator-6. Found by the reviews of the operator's tools; K5 was known.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # operator-3, operator-10, K2 and K3: a copy of a shard is not fenced
 
-**Found by** the tester of the operator's tools (operator-3, operator-10). K2 and K3 were known limits, which the tester of the known bugs reproduced.
+**Found by** the review of the operator's tools (operator-3, operator-10). K2 and K3 were known limits, which the review of the known bugs reproduced.
 
 | ID | Symptom | Cause |
 | --- | --- | --- |

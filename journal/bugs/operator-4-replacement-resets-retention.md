@@ -1,6 +1,6 @@
 # operator-4: a replaced machine deletes retained data
 
-**Found by** the tester of the operator's tools.
+**Found by** the review of the operator's tools.
 
 **Symptom.** `retention` was raised in every `coordinator.yaml`. A machine was replaced with `init --reissue`, became the leader, and deleted everything past the first retention. `report_retention_days` fell to 62 in the same way.
 

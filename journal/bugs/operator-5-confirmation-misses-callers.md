@@ -1,6 +1,6 @@
 # A confirmation passed although a lost edge was running
 
-ID: operator-5, testoperator-3, testoperator-9. Found by the testers of the operator's tools.
+ID: operator-5, testoperator-3, testoperator-9. Found by the reviews of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # operator-6, testoperator-4 and testoperator-5: nothing checked the shard or the cluster
 
-**Found by** the two testers of the operator's tools.
+**Found by** the two reviews of the operator's tools.
 
 | ID | Symptom | Fix |
 | --- | --- | --- |
@@ -12,7 +12,7 @@
 
 A member compares its number with the other members' records, not with its own. Otherwise a wrong number that was published during the upgrade could never be corrected. A configuration directory holds nothing of the hash secret, so `restore` cannot use that, and the authority needs an override.
 
-**Open: a backup that release 2b44958 wrote.** The last tester of the operator's tools restored another cluster's. Such a backup has no digest, and nothing else in it derives from the authority or the tokens. Its addresses prove nothing, since a drill has other ones and a rebuilt cluster the same. Refusing every such backup without a flag would break the released procedure for all correct ones. `restore` therefore says that it cannot check, and the manual no longer promises it. Intact shards refuse the restored one's calls, and `fleet confirm` objects to the unknown edges. `TestKnownBugRestoreAcceptsAnotherClustersEarlierBackup` shows it.
+**Open: a backup that release 2b44958 wrote.** The last review of the operator's tools restored another cluster's. Such a backup has no digest, and nothing else in it derives from the authority or the tokens. Its addresses prove nothing, since a drill has other ones and a rebuilt cluster the same. Refusing every such backup without a flag would break the released procedure for all correct ones. `restore` therefore says that it cannot check, and the manual no longer promises it. Intact shards refuse the restored one's calls, and `fleet confirm` objects to the unknown edges. `TestKnownBugRestoreAcceptsAnotherClustersEarlierBackup` shows it.
 
 **Tests.** `TestMemberWithAnotherSharedValueStopsBeforeItJoins`, `TestCoordinatorAtAReusedAddressAnswersForNoOtherShard`, `TestShardWithAnotherClustersDataChangesNoOtherShard`, `TestRecoveryCommands`.
 

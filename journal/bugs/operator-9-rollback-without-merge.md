@@ -1,6 +1,6 @@
 # A rollback discarded changes that were never merged
 
-ID: operator-9. Found by the tester of the operator's tools.
+ID: operator-9. Found by the review of the operator's tools.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A rollback is a command of its own, which names the version that was handed over
 
 ## Test
 
-`TestRollbackDiscardsOnlyTheVersionThatWasHandedOver`, and `rollback_without_merge.py`.
+`TestRollbackDiscardsOnlyTheVersionThatWasHandedOver`, and `rollback_without_merge.py` (since deleted).
 
 ## Cost
 

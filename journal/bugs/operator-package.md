@@ -1,6 +1,6 @@
 # The package's metrics port, and the token that a purge left
 
-**Found by** the tester of the operator's tools, without scripts.
+**Found by** the review of the operator's tools, without scripts.
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |

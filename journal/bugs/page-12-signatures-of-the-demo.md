@@ -1,6 +1,6 @@
 # page-12 to page-14: wrong signatures for the demo's crowds and reflection
 
-**Found by** the tester of the web page. A flash crowd was an `inseparable` "TCP flood". An NTP reflection sometimes had a further "TCP flood" and no rule, or a rule with six unrelated ports. A rule that was set during an attack gave `no_rise`.
+**Found by** the review of the web page. A flash crowd was an `inseparable` "TCP flood". An NTP reflection sometimes had a further "TCP flood" and no rule, or a rule with six unrelated ports. A rule that was set during an attack gave `no_rise`.
 
 **Cause.** The generated shapes of the tests have independent packets, and the demo has connections. The crowd's packets are longer than the region's earlier ones, and any range of lengths named a flood. Each new connection is a significant rise of its own source port, and one that replaces another is a rise of its lengths. `no_rise` came from any baseline, although the two recent ones can lie inside the attack.
 

@@ -1,6 +1,6 @@
 # page-1 to page-6, page-9 to page-11, page-15: the page disagreed with the API
 
-**Found by** the tester of the page, in a browser against `sketchmon demo`, without scripts. Each test below fails with the page of 2b44958. They are in `internal/api/web`.
+**Found by** the review of the page, in a browser against `sketchmon demo`, without scripts. Each test below fails with the page of 2b44958. They are in `internal/api/web`.
 
 | ID | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # queries-1, queries-2, queries-12, record-9, K27: the traffic share is a guess that is used as a bound
 
-- **Found by:** the testers of the queries and of the record, and the model test (K27).
+- **Found by:** the reviews of the queries and of the record, and the model test (K27).
 - **How it showed:** `export --min-coverage 0.9` accepted 74.6% of the bytes, and `series` 10.7% of the packets. `changes` said `fell` or `rose` for an edge that was only missing. After a leader change a share of 0.01 read as 0.90, and after a restore it was off by up to 0.48.
 - **Cause:** the share was always of packets. A series averaged its steps' shares by their edge-epochs. An edge without a known load counted as the mean of the others, with no flag. A load was known only from the shard's retained summaries, or from the memory of a coordinator that had merged them.
 - **Fix:** four changes.

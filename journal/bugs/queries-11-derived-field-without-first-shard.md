@@ -1,6 +1,6 @@
 # queries-11: without the first shard, `src_asn` and `src_country` are refused
 
-- **Found by:** the tester of the queries.
+- **Found by:** the review of the queries.
 - **How it showed:** every coordinator of a healthy shard gave 503, unless it had answered such a query since its start.
 - **Cause:** a coordinator compares its databases with those of the first shard's leader on demand, and failed if it never had.
 - **Fix:** until it has, it compares them with those of its own shard's leader. The shards of one query still compare theirs with each other, and the answer names the database.

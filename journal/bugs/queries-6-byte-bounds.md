@@ -1,6 +1,6 @@
 # queries-6: byte bounds miss where the mean length is rounded
 
-- **Found by:** the tester of the queries.
+- **Found by:** the review of the queries.
 - **How it showed:** at edge scope, the byte bounds of keys with small packets missed up to 78% of the time.
 - **Cause:** a mean length is rounded at random to a few bits, and its lowest code states no variance. Elsewhere the extra weight, a quantum of the longest packets, covers what that code hides. The edge scope lowered the weight to a step at the rounded length.
 - **Fix:** the edge scope adds the key's packets times the smallest step of its length code. A pull from one edge reads the same view.

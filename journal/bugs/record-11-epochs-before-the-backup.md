@@ -1,6 +1,6 @@
 # Epochs before the backup were complete without a lost edge
 
-ID: record-11, operator-7. Found by the tester of the record, and the tester of the operator's tools.
+ID: record-11, operator-7. Found by the review of the record, and the review of the operator's tools.
 
 ## How it showed
 

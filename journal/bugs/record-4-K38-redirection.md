@@ -1,6 +1,6 @@
 # record-4 and K38: an edge between two shards
 
-**Found by** the tester who recorded clients' requests (record-4), and by a hung run of the model test (K38).
+**Found by** the review that recorded clients' requests (record-4), and by a hung run of the model test (K38).
 
 ## record-4
 

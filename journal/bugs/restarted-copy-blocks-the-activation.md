@@ -1,6 +1,6 @@
 # A copy that restarts blocks the activation, with wrong advice
 
-Found by the tester of the recovery, who killed the coordinators during `recover activate`.
+Found by the review of the recovery, who killed the coordinators during `recover activate`.
 
 ## How it showed
 

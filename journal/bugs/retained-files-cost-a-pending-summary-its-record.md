@@ -1,6 +1,6 @@
 # Retained files cost a pending summary its record
 
-Found by the tester of the spool, by reading, and reproduced on a tmpfs of 10 MB.
+Found by the review of the spool, by reading, and reproduced on a tmpfs of 10 MB.
 
 ## How it showed
 

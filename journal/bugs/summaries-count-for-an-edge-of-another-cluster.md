@@ -1,6 +1,6 @@
 # A reused data directory counts for an edge of another cluster
 
-Found by the tester of the spool, by reading, and reproduced on real processes.
+Found by the review of the spool, by reading, and reproduced on real processes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Killed commands leave temporary files, and their cleanup deleted other files (testlinks-3)
 
-**Found by** the testers of the administration and of the filters.
+**Found by** the reviews of the administration and of the filters.
 
 **Symptom.** A killed import, rotation, `fleet token create` or `backup` leaves hidden files such as `.NAME.yaml123...`. They hold tokens or a shard's data, with mode 0600. A repeat does not delete them. A killed `fleet token create` also leaves its empty output file, which the repeat refuses to overwrite, and possibly a token that nobody holds.
 
@@ -14,7 +14,7 @@
 
 Commit f7143cab made each of these commands delete the unlocked files that were named `.`, its target's name, and 12 to 19 digits. A backup locked its temporary file.
 
-The tester of that fix found two faults (testlinks-3):
+The review of that fix found two faults (testlinks-3):
 
 - A backup to `shard` deleted a user's backup `.shard202701092200`. The library's temporary names cannot be told from a name that ends in a date.
 - Of 3,219 overlapping backups to one path, 28 failed with "no such file". The file had no lock between its creation and `flock`, nor between its closing and its renaming.

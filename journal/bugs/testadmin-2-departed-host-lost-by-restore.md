@@ -1,10 +1,10 @@
 # testadmin-2: a restore lost a host that had joined and left, and its epochs were complete
 
-- **Found by:** the tester of the operator's tools.
+- **Found by:** the review of the operator's tools.
 - **How it showed:** a host joined, counted 1,000 packets and left after the backup. After the restore and `fleet confirm`, its region was complete with 1,000 packets of 2,000.
 - **Cause:** lost epochs were marked only through the edges that the roster expects, and the confirmation cleared every other mark. An operator cannot repeat such a join, because the leave deletes the credential.
 - **Fix:** the confirmation records the epochs since the backup, and the regions whose tokens can have had hosts then. Answers about those regions and the fleet retain `roster_unconfirmed`. A region of a further shard is exempt if that shard replies, and its Raft generation shows no recovery since the backup: it has seen every host of its regions.
-- **Tests:** `TestRestoreMarksTheRegionsOfJoinTokensUntilItsConfirmation`, `TestOnlyAnIntactShardKnowsTheLostHostsOfItsRegions`, `TestConfirmationOfAMergeMarksNoFurtherEpoch`, and `restore_loses_departed_host.py`. The model's checker accepts the mark in exactly those epochs.
+- **Tests:** `TestRestoreMarksTheRegionsOfJoinTokensUntilItsConfirmation`, `TestOnlyAnIntactShardKnowsTheLostHostsOfItsRegions`, `TestConfirmationOfAMergeMarksNoFurtherEpoch`, and [`restore_loses_departed_host.py`](../process-tests.md). The model's checker accepts the mark in exactly those epochs.
 - **Cost:** in a cluster with a join token, the epochs of the outage stay partial after a restore or a forced recovery of the first shard, although the spools fill them. The counts are unchanged. A field in the change, of feature version 3, and one in the coordinators' reports.
 - **Rejected:**
   - Marking nothing if any intact shard has handed over its changes. That shard may have been cut off, and no report says since when.

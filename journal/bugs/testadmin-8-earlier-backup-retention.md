@@ -1,6 +1,6 @@
 # testadmin-8: an earlier release's backup loses an edited retention
 
-Open. **Found by** the tester of the operator's tools, as a case that the fix of operator-4 missed.
+Open. **Found by** the review of the operator's tools, as a case that the fix of operator-4 missed.
 
 **Symptom.** All machines were lost, and the backup from before the upgrade was restored onto reissued ones. An edited `retention` of 24 hours was gone, and the restored summaries expired within two minutes. Answers name the expiry, and the backup file still has the data.
 
@@ -13,7 +13,7 @@ Open. **Found by** the tester of the operator's tools, as a case that the fix of
 
 `restore` now names both settings, which is no fix.
 
-**Expected failure.** `old_backup_loses_retention.py`.
+**Expected failure.** [`old_backup_loses_retention.py`](../process-tests.md).
 
 ## Since activation
 

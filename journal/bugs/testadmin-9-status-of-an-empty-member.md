@@ -1,6 +1,6 @@
 # testadmin-9: `status` of an empty first coordinator listed no member
 
-**Found by** the tester of the operator's tools.
+**Found by** the review of the operator's tools.
 
 **Symptom.** While a replacement at the first URL waited to join, `status` lacked the states on which the manual's table depends, and called a finished upgrade unfinished.
 
@@ -8,4 +8,4 @@
 
 **Fix.** If that reply lists no member, the client asks the other URLs. A coordinator with an empty catalog reports no feature version.
 
-**Test.** `TestStatusPrefersACoordinatorThatKnowsItsMembers`, and `status_of_empty_member.py`.
+**Test.** `TestStatusPrefersACoordinatorThatKnowsItsMembers`, and [`status_of_empty_member.py`](../process-tests.md).

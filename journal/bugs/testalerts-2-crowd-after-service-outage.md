@@ -1,6 +1,6 @@
 # testalerts-2: a crowd after a service's outage got a rule that dropped the service
 
-**Found by** the tester of the alert fixes. A QUIC service was silent for 12 s, and its crowd got `udp dport 443 drop`, although two baselines showed the service.
+**Found by** the review of the alert fixes. A QUIC service was silent for 12 s, and its crowd got `udp dport 443 drop`, although two baselines showed the service.
 
 **Cause.** Any excess of matches in another baseline was taken for a part of the attack.
 
@@ -8,7 +8,7 @@
 
 Testing only for a term of a protocol and a port is not enough. Beside other traffic, the search can set the service apart by any field. A term therefore also counts if its ports had no traffic in the searched baseline.
 
-**Test.** `TestRuleSparesWhatAnyBaselineShows`, and `crowd_after_service_outage.py`.
+**Test.** `TestRuleSparesWhatAnyBaselineShows`, and [`crowd_after_service_outage.py`](../process-tests.md).
 
 **Cost.** The second pulse of a flood without a known vector, on a port without a service, is `ordinary` if the first lies in an older baseline.
 

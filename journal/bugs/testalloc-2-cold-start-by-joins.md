@@ -1,6 +1,6 @@
 # testalloc-2: a cold start by joins passed a fixed fleet budget
 
-The tester of the allocator's fixes found it. One host joined an empty fleet, and nine more 1.3 s later, each with 500,000 packets/s. That epoch took over 84,000 samples/s of a budget of 50,000.
+The review of the allocator's fixes found it. One host joined an empty fleet, and nine more 1.3 s later, each with 500,000 packets/s. That epoch took over 84,000 samples/s of a budget of 50,000.
 
 **Cause.** Since the fix of fleet-9, a joining host counts its first epoch at the plan for its hint of 0. The first host's load ended the assumed load, so the budget reserved nothing for the others.
 

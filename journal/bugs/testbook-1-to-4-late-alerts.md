@@ -1,6 +1,6 @@
 # testbook-1 to -4: late floods without an alert or an error
 
-**Found by** the tester who checked a record of clients' requests against the promises. Its scripts have been [replaced](../process-tests.md).
+**Found by** the review that checked a record of clients' requests against the promises. Its scripts have been [replaced](../process-tests.md).
 
 ## testbook-1: a follower that lagged hid its shard's late summaries
 
@@ -10,7 +10,7 @@
 
 **Fix.** Only the leader lists them, and a follower [forwards the call](testscans-1-link-hides-late-flood.md). A barrier was rejected on paper: on slow links within a shard it would always exceed the call's 500 ms, with the same silent miss. A variant of the script that hangs the leader's disk passed too.
 
-**Tests.** `TestOnlyTheLeaderListsRevisions` and `stale_member_hides_late_flood.py`.
+**Tests.** `TestOnlyTheLeaderListsRevisions` and [`stale_member_hides_late_flood.py`](../process-tests.md).
 
 **Cost.** A step that falls into another shard's election lacks that shard, so up to 180 epochs are evaluated again. A follower of release 2b44958 still answers.
 
@@ -22,7 +22,7 @@
 
 **Fix.** A late epoch with new summaries gives the error about late traffic if its pull lacks an edge for good, and the pushed totals of those edges could put a key over the threshold. That is at once for `samples_not_retained`, and after the last pull for an edge that does not answer. No alert is possible, since the samples are gone.
 
-**Tests.** `TestLateEdgeWithoutSamplesIsAnErrorOnlyIfItsTotalCouldFireTheRule` and `restart_hides_unpushed_flood.py`.
+**Tests.** `TestLateEdgeWithoutSamplesIsAnErrorOnlyIfItsTotalCouldFireTheRule` and [`restart_hides_unpushed_flood.py`](../process-tests.md).
 
 **Cost.** Up to four queries of single edges. With more such edges, or a busy one, the rule has the error without a flood. An edge that has left gives the error only after 12 minutes.
 
@@ -34,7 +34,7 @@
 
 **Cause.** The note is in that leader's memory, and expired after 10 minutes, whether or not it had been polled.
 
-**Fix of the first case.** A note waits up to 25 hours for its first poll, and takes the time of that if it has waited five minutes. `TestSummaryThatIsTooLateInAnOutageGivesTheRuleAnError` and `late_arrival_is_forgotten.py` show it.
+**Fix of the first case.** A note waits up to 25 hours for its first poll, and takes the time of that if it has waited five minutes. `TestSummaryThatIsTooLateInAnOutageGivesTheRuleAnError` and [`late_arrival_is_forgotten.py`](../process-tests.md) show it.
 
 **Fix of the second case.** Before a batch with such summaries is proposed, the leader stores their edges, directions and range of epochs in the blob `late-arrivals`. A new leader reports the blob's contents as arrivals. It is emptied a minute after the polls have taken the last one. Every release applies blobs, so this needs no feature version. `TestNewLeaderReportsASummaryThatWasTooLate` and the script with `--leader-change` show it.
 
@@ -50,9 +50,9 @@
 
 **Fix.** The repeat waits for the first attempt to load it, usually one step. If that fails, the alert is still repeated, with the later rate.
 
-**Tests.** `TestNewLeaderRepeatsAnUnsentAlertWithTheRateAtWhichItFired` and `repeated_alert_has_cleared_rate.py`.
+**Tests.** `TestNewLeaderRepeatsAnUnsentAlertWithTheRateAtWhichItFired` and [`repeated_alert_has_cleared_rate.py`](../process-tests.md).
 
-## Three leads of that tester
+## Three leads of that review
 
 Each is shown only in a Go test.
 

@@ -1,6 +1,6 @@
 # testbook-5: a broken link between two leaders silenced `window` rules
 
-**Found by** the tester who checked a record of alerts against the promises.
+**Found by** the review that checked a record of alerts against the promises.
 
 **How it showed.** The link between the machines of the two shards' leaders was down. Both shards kept their quorums, and answers were complete. A burst on an edge of shard 1 gave its `window` rule neither an alert nor an error.
 

@@ -1,6 +1,6 @@
 # testbook-6: edges stopped counting windows in a long outage of the first shard
 
-**Found by** the tester who checked a record of alerts against the promises.
+**Found by** the review that checked a record of alerts against the promises.
 
 **How it showed.** A burst on shard 1, 10.5 minutes into an outage of the first shard, gave its `window` rule neither a late alert nor an error. A burst 20 seconds into the outage fired one.
 

@@ -1,6 +1,6 @@
 # testbook-7: a follower that an edge could not reach emptied other shards' pulls
 
-**Found by** the tester who checked a record of alerts against the promises.
+**Found by** the review that checked a record of alerts against the promises.
 
 **How it showed.** An edge of shard 1 could not reach one healthy follower. A coordinator of shard 0 that had last called that follower named the edge as `pull_timeout` in every pull. The answers were marked as partial.
 

@@ -1,6 +1,6 @@
 # testbook-8: after a move away and back, followers weighed a missing edge by a stale load
 
-**Found by** the tester who checked a record of reads against the promises. It is a missed case of testqueries-1.
+**Found by** the review that checked a record of reads against the promises. It is a missed case of testqueries-1.
 
 **How it showed.** A region moved to shard 1 and back. Its edge's load grew there, and the edge stopped before the return. The followers of shard 0 gave a share of 0.968 without `load_unknown`, where 0.010 was true.
 

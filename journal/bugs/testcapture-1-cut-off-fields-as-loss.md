@@ -1,6 +1,6 @@
 # testcapture-1: one customer's cut-off headers broke the rules of all others
 
-Found by the tester of capture, as a regression of [testfeeds-2](testfeeds-2-cut-off-fields.md).
+Found by the review of capture, as a regression of [testfeeds-2](testfeeds-2-cut-off-fields.md).
 
 **How it showed.** One customer got IPv6 packets with 208 bytes of destination options, which any sender can build, or with a segment routing header beyond 128 bytes of sFlow. Every other customer's `above` rule fired a loss alert, a finished flood did not clear, and a `below` rule did not fire.
 
@@ -29,7 +29,7 @@ Without loss, a SYN flood with cut-off flags would again leave its rule silent. 
 
 **What stays.** History does not store the allowance apart from loss, so its counts by customer and port allow for every customer's packets (`TestKnownBugRangeGivesCutOffPortsToEveryCustomer`). Those bounds are valid. An extension header that claims more bytes than its frame has still adds its one packet to the allowance.
 
-**During an upgrade.** The testers of the later fixes saw that an alert does not clear while a new edge reports to coordinators of 2b44958. I reproduced it with one sFlow edge, and 200 cut-off packets/s to another customer:
+**During an upgrade.** The reviews of the later fixes saw that an alert does not clear while a new edge reports to coordinators of 2b44958. I reproduced it with one sFlow edge, and 200 cut-off packets/s to another customer:
 
 | Coordinator | Edge | Five epochs after the flood |
 | --- | --- | --- |

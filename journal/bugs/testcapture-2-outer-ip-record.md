@@ -1,6 +1,6 @@
 # testcapture-2: an sFlow IP record replaced a tunnel's inner keys
 
-Found by the tester of capture, as a regression of [testfeeds-2](testfeeds-2-cut-off-fields.md).
+Found by the review of capture, as a regression of [testfeeds-2](testfeeds-2-cut-off-fields.md).
 
 **How it showed.** A header had a balancer's inner ports but not the flags, and the agent added an IP record of the outer packet, with the same destination. Port 443 was a complete 0 for 100,000.
 

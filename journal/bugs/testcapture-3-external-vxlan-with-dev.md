@@ -1,6 +1,6 @@
 # testcapture-3: an `external` VXLAN with `dev` counted twice
 
-Found by the tester of capture.
+Found by the review of capture.
 
 **How it showed.** With `vxlan external dev wire1` and a route through `wire0`, `--interface wire0,overlay` gave a complete 1,600 for 800 packets.
 

@@ -1,6 +1,6 @@
 # testcapture-4: one stray VXLAN packet kept an edge missing
 
-Found by the tester of capture, as a regression of [testlast-2](testlast-2-tunnel-carriers.md).
+Found by the review of capture, as a regression of [testlast-2](testlast-2-tunnel-carriers.md).
 
 **How it showed.** An edge listed its uplink and a VXLAN on another interface. After one packet of that VXLAN arrived on the uplink, every later epoch was missing with `dead_input`.
 

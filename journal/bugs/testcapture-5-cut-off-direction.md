@@ -1,6 +1,6 @@
 # testcapture-5: a frame with cut-off addresses was taken for ingress
 
-Found by the tester of capture.
+Found by the review of capture.
 
 **How it showed.** `analyze --direction egress --local-prefixes` gave a complete, exact 0 for 1,000 tagged IPv6 frames with a snapshot length of 54 bytes.
 

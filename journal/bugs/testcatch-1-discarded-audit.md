@@ -1,12 +1,12 @@
 # testcatch-1: a port that joined during a reading discarded a bridge's audit
 
-**Found by** the tester of the last fixes.
+**Found by** the review of the last fixes.
 
 **How it showed.** A stable port of a captured bridge forwarded 3,000 frames in each epoch, while about four idle ports a second joined. Some epochs were complete, with bounds of 0 to 0 and no log line.
 
 **Cause.** The edge reads `/proc/net/dev` and then dumps the links. A port that only the dump had made the reading fail. Every failed reading discarded the audit, and an epoch without an audit was complete.
 
-**Fix.** The tester's patch skipped the new port. The same loss had five more causes, so no path now discards an audit silently:
+**Fix.** The review's patch skipped the new port. The same loss had five more causes, so no path now discards an audit silently:
 
 | Event | Now |
 | --- | --- |

@@ -1,6 +1,6 @@
 # testcatch-2: two forms of list hid a map's further prefixes
 
-**Found by** the tester of the last fixes, as a regression of the second fix of [testwire-7](testwire-7-map-prefix-columns.md).
+**Found by** the review of the last fixes, as a regression of the second fix of [testwire-7](testwire-7-map-prefix-columns.md).
 
 **How it showed.** A customer map with `10.2.0.1, 10.3.0.0/24` under `Additional Prefixes`, or `10.2.0.1/24, 10.3.0.1/24` under `Secondary Subnets`, was accepted, and those prefixes counted for nobody. The first in the other order, and one element of the second, were refused.
 

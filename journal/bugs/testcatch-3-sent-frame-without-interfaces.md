@@ -1,8 +1,8 @@
 # testcatch-3: a sent frame whose sFlow sample states no interface counts as ingress
 
-**Found by** the tester of the last fixes, as a lead with synthetic datagrams. It is open.
+**Found by** the review of the last fixes, as a lead with synthetic datagrams. It is open.
 
-**How it showed.** Samples of sent packets with an input and an output of 0 were complete ingress, and egress lacked them. The tester read in hsflowd's source that it states this for a sent frame if neither MAC address is the interface's, as on a host that bridges its guests. hsflowd itself was not run.
+**How it showed.** Samples of sent packets with an input and an output of 0 were complete ingress, and egress lacked them. The review read in hsflowd's source that it states this for a sent frame if neither MAC address is the interface's, as on a host that bridges its guests. hsflowd itself was not run.
 
 **Cause.** The edge takes such a sample for ingress, because hsflowd states the same for a received frame that is not to its address: a multicast, or any frame on a mirror port.
 

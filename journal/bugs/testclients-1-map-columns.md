@@ -1,6 +1,6 @@
 # testclients-1: a customer map lost its port or mask column without an error
 
-**Found by** the tester of the clients, with `map_ignores_restricting_column.py`.
+**Found by** the review of the clients, with [`map_ignores_restricting_column.py`](../process-tests.md).
 
 **Symptom.** With the header `dport` or `Dest Port`, a customer got every port of its prefix. With `Network Mask` or `Bits`, each network was a /32. Counts were complete and wrong. So it was with the second of two accepted headers, such as `Port` and `Port Range`.
 

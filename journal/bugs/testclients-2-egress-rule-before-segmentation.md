@@ -1,6 +1,6 @@
 # testclients-2: the nftables rule of an egress flood matched nothing
 
-**Found by** the tester of the clients, with UDP replies that the kernel fragmented or segmented. The rule tested the wire's lengths and fragment offsets at `postrouting`, which precedes both.
+**Found by** the review of the clients, with UDP replies that the kernel fragmented or segmented. The rule tested the wire's lengths and fragment offsets at `postrouting`, which precedes both.
 
 **Fix.** Such a table is printed as a comment, with the reason. The Flowspec form is unchanged, and an egress TCP term no longer gets a length that it does not need.
 

@@ -1,6 +1,6 @@
 # testclients-5 and testclients-7: a lossy capture read as exact
 
-A lead of the tester of the inputs, shown by the tester of the clients. A pcapng file with 100 packets and 900 declared drops gave the complete bounds 100 to 100. And `analyze` exited with 0 even if its answer was partial.
+A lead of the review of the inputs, shown by the review of the clients. A pcapng file with 100 packets and 900 declared drops gave the complete bounds 100 to 100. And `analyze` exited with 0 even if its answer was partial.
 
 The reader skipped statistics blocks and the packets' drop counts, and the command returned only its printer's error.
 

@@ -1,6 +1,6 @@
 # testclients-6: a cooked capture of QinQ traffic had wrong keys
 
-A lead of the tester of the inputs, shown by the tester of the clients with `tcpdump -i any`. Received frames with two VLAN tags counted as `none`, or, with an inner priority of 3, under an IPv6 prefix that was never sent.
+A lead of the review of the inputs, shown by the review of the clients with `tcpdump -i any`. Received frames with two VLAN tags counted as `none`, or, with an inner priority of 3, under an IPv6 prefix that was never sent.
 
 The kernel states the innermost EtherType in the cooked header, but leaves the inner tag in the payload. The parser read that tag as the start of an IP header.
 

@@ -1,6 +1,6 @@
 # testclients-8, testclients-10: data taken for a header, and a header for data
 
-**Found by** the tester of the clients, with `map_without_line_breaks.py` and `fleet_file_repeated_header.py`.
+**Found by** the review of the clients, with [`map_without_line_breaks.py`](../process-tests.md) and [`fleet_file_repeated_header.py`](../process-tests.md).
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
@@ -10,4 +10,4 @@
 
 Refusing every header-only map that has an unknown column was the other option. It would refuse an inventory's empty export, which is the documented way to clear the map.
 
-The tester of this change and of testclients-1 found further forms (testedge-7, `csv_headers_still_ignored.py`): `VipPort`, lists such as `tcp/80,tcp/443`, a wildcard mask, a digit in the last header, and a second header with other columns. Each is now refused, and is in the same tests.
+The review of this change and of testclients-1 found further forms (testedge-7, [`csv_headers_still_ignored.py`](../process-tests.md)): `VipPort`, lists such as `tcp/80,tcp/443`, a wildcard mask, a digit in the last header, and a second header with other columns. Each is now refused, and is in the same tests.

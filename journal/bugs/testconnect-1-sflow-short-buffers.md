@@ -1,6 +1,6 @@
 # testconnect-1: a buffer below the MTU counted as one packet
 
-Found by the tester of the connectors, with constructed datagrams.
+Found by the review of the connectors, with constructed datagrams.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ The [allowance for short segments](inputs-7-sflow-short-segments.md) began at th
 
 `TestBoundsHoldSegmentsOfShortBuffers` and [`sflow_short_buffers.py`](../process-tests.md). A single packet between `min_mtu` and `mtu`, such as a QUIC datagram of 1,350 bytes, now adds one packet to the upper bounds. `min_mtu` removes that where the segments are known.
 
-**Open: short buffers without `mtu`.** The second tester of the inputs sent TCP in writes of 6,000 bytes past pmacct, and got a complete 4,980 for 25,009 packets. Such a buffer has the same sample as a jumbo frame, and no longer one had shown that the exporter samples buffers. No fix is possible from the samples. Allowing for segments in every long frame would make the upper bounds of each switch with jumbo frames up to eight times its counts. `mtu` avoids it, and `max_packet_bytes: 1518` marks it. `TestKnownBugShortBufferCountsAsAJumboFrame` shows it.
+**Open: short buffers without `mtu`.** The second review of the inputs sent TCP in writes of 6,000 bytes past pmacct, and got a complete 4,980 for 25,009 packets. Such a buffer has the same sample as a jumbo frame, and no longer one had shown that the exporter samples buffers. No fix is possible from the samples. Allowing for segments in every long frame would make the upper bounds of each switch with jumbo frames up to eight times its counts. `mtu` avoids it, and `max_packet_bytes: 1518` marks it. `TestKnownBugShortBufferCountsAsAJumboFrame` shows it.
 
 ## Fixed later, by a declaration
 

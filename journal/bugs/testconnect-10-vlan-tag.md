@@ -1,6 +1,6 @@
 # testconnect-10: an edge on a VLAN device left the tag out of its bytes
 
-Found by the tester of the connectors, on Linux 6.12 under QEMU.
+Found by the review of the connectors, on Linux 6.12 under QEMU.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # testconnect-12: a bridge's audit omitted ports that joined or left
 
-Found by the tester of the connectors.
+Found by the review of the connectors.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # testconnect-13: rules that matched 70% to 85% of the rise were `attack` (partly fixed)
 
-**Found by** the tester of the connectors, for 6 and 8 of 9 victims whose traffic doubled together. The bounds held, and most summaries said that the 95% was unproved.
+**Found by** the review of the connectors, for 6 and 8 of 9 victims whose traffic doubled together. The bounds held, and most summaries said that the 95% was unproved.
 
 **Cause.** Any estimate passed if its upper bound was 100%, which with few samples it nearly always is.
 
@@ -33,4 +33,4 @@ The test is `TestSharedDrawGivesRulesOnlyToCompleteFloods`. The cost is two pass
 
 Giving the searched part exactly 40% of the samples was tried too. It left the table as it is and withheld 16 rules, which is within chance, so it was not kept.
 
-**Open.** The last column is the edges' own sampling: with 1,000 earlier samples the share has a standard deviation of 5 points, which no draw reduces. Requiring a lower bound of 95% would withhold nearly every rule of a doubling. Averaging the three baselines was rejected on paper, since traffic changes in two minutes by more than it would gain. `TestKnownBugFewSamplesGiveARuleThatMissesASeventhOfTheRise` and `alert_leads.py share` show it.
+**Open.** The last column is the edges' own sampling: with 1,000 earlier samples the share has a standard deviation of 5 points, which no draw reduces. Requiring a lower bound of 95% would withhold nearly every rule of a doubling. Averaging the three baselines was rejected on paper, since traffic changes in two minutes by more than it would gain. `TestKnownBugFewSamplesGiveARuleThatMissesASeventhOfTheRise` and [`alert_leads.py share`](../process-tests.md) show it.

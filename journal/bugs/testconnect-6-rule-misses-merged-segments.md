@@ -1,6 +1,6 @@
 # testconnect-6: a rule's length missed the segments that GRO had merged
 
-**Found by** the tester of the connectors. The nftables rule for bursts of consecutive ACK segments from one prefix dropped 0.5% of them.
+**Found by** the review of the connectors. The nftables rule for bursts of consecutive ACK segments from one prefix dropped 0.5% of them.
 
 **Cause.** The search preferred the length to the source, and every ingress TCP term got a length. nftables sees the merged buffer.
 
@@ -8,7 +8,7 @@
 
 Omitting every length that the samples do not need was rejected on paper. A small baseline can lack a set of flags by chance, and the rule would then drop all such segments of the clients.
 
-**Tests.** `TestRuleForFewSourcesDropsMergedSegments`, and `ingress_rule_after_gro.py`.
+**Tests.** `TestRuleForFewSourcesDropsMergedSegments`, and [`ingress_rule_after_gro.py`](../process-tests.md).
 
 **Cost.** A second search for such a term.
 

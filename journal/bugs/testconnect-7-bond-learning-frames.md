@@ -1,6 +1,6 @@
 # testconnect-7: a healthy bond with VLANs was partial for good
 
-Found by the tester of the connectors, on Linux 6.12 under QEMU.
+Found by the review of the connectors, on Linux 6.12 under QEMU.
 
 ## How it showed
 

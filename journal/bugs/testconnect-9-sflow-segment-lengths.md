@@ -1,6 +1,6 @@
 # testconnect-9: an sFlow host's packet lengths were invented
 
-Found by the tester of the connectors, with constructed datagrams.
+Found by the review of the connectors, with constructed datagrams.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # testcore-15: summaries for a stopped shard starve the others
 
-**Found by** the second tester of the core.
+**Found by** the second review of the core.
 
 **Symptom.** An edge had 500 spooled epochs from before a move of its region, and the old shard was down. Its epochs from after the move were never delivered to the healthy new shard.
 

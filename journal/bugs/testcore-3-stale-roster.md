@@ -1,6 +1,6 @@
 # testcore-3, testcore-9: a cut-off shard trusted its roster too far
 
-**Found by** the tester of the core.
+**Found by** the review of the core.
 
 **Symptoms.** Both gave complete answers with half of the traffic.
 - testcore-3: `fleet add` dated a removed name back to its removal while its shard was cut off. That shard did not mark those epochs.

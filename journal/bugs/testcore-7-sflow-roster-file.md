@@ -1,6 +1,6 @@
 # testcore-7: a damaged or lost sflow-exporters.yaml
 
-Found by the tester of the core.
+Found by the review of the core.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # testcuts-1: a cut-off protocol gave a shared address's packets to the wrong customer
 
-Found by the tester of cut-off headers.
+Found by the review of cut-off headers.
 
 **How it showed.** With a map that has port rows and no protocol row, IPv6 packets whose copy ends inside the extension headers counted for the enclosing row's customer, in a complete answer.
 

@@ -1,6 +1,6 @@
 # testcuts-2: one customer's cut-off packets kept other customers' alerts from clearing
 
-Found by the tester of cut-off headers.
+Found by the review of cut-off headers.
 
 **How it showed.** A rule without a key that a standing query counts kept every alert firing at rate 0, while any one address got cut-off packets over the threshold.
 

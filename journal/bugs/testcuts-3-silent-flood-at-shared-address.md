@@ -1,6 +1,6 @@
 # testcuts-3: a flood with cut-off ports to a shared address gave its customer's rules no error
 
-Found by the tester of cut-off headers.
+Found by the review of cut-off headers.
 
 **How it showed.** The rules on the customer had neither an alert nor an error at twice their threshold.
 

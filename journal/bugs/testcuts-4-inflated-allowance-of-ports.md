@@ -1,6 +1,6 @@
 # testcuts-4: a trickle of cut-off packets kept port alerts from clearing
 
-Found by the tester of cut-off headers.
+Found by the review of cut-off headers.
 
 **How it showed.** A rule on `dst_port` kept firing beside cut-off traffic of a tenth of its threshold. The allowance was 56 to 100 times that traffic.
 

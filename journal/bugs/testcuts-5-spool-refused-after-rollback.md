@@ -1,6 +1,6 @@
 # testcuts-5: a rollback discarded the spooled summaries with cut-off samples
 
-Found by the tester of cut-off headers.
+Found by the review of cut-off headers.
 
 **How it showed.** After the documented return to the old release, each epoch of the outage stayed `no_summary`, and the edge logged `flags is 518`.
 

@@ -1,6 +1,6 @@
 # testdates-1: a ranking omitted the minority of a split prefix, unmarked
 
-- **Found by:** the tester of the [bounds for split prefixes](K22-wrong-keys.md).
+- **Found by:** the review of the [bounds for split prefixes](K22-wrong-keys.md).
 - **How it showed:** `top` omitted a system that owns a quarter of a /24 and sent 98% of the traffic, and did not say that it may. So did `changes`. `count` had the right bound.
 - **Cause:** a ranking selects by the estimates, which give a whole prefix to its majority. What else a key may own was read only for the selected rows.
 - **Fix:** a second ranking, with one more row, counts a split prefix for each of its records. If its first key without a row would pass the last row, or the list has room, the answer has `may_omit_keys` and that count. `changes` does the same for the keys that it compared and did not list. The table of systems in an alert's evidence has the wider bounds, and is partial if it may omit one.

@@ -1,8 +1,8 @@
 # testend-1, testend-2, testclose-1 and testclose-2: low ports confused floods and transfers
 
-**Found by** the testers of the last changes to `hasUnusedPorts`, whose [earlier versions](testrules-2-ack-flood-taken-for-uploads.md) all counted privileged ports.
+**Found by** the reviews of the last changes to `hasUnusedPorts`, whose [earlier versions](testrules-2-ack-flood-taken-for-uploads.md) all counted privileged ports.
 
-**Symptom.** Floods of full segments from ports 1 to 5000 were `ordinary`. Transfers of which some clients had ports below 512 got a rule that dropped them all. `ack_push_floods_lose_rules.py` lost a rule in 2 of 9 runs.
+**Symptom.** Floods of full segments from ports 1 to 5000 were `ordinary`. Transfers of which some clients had ports below 512 got a rule that dropped them all. [`ack_push_floods_lose_rules.py`](../process-tests.md) lost a rule in 2 of 9 runs.
 
 **Cause.** A count does not separate them, since both have low ports in any share. The lost rules had a second cause. An alert that shares a draw with three others has 2,133 samples, and the count read only the 40% that are searched. Those have 12 privileged ports on average, and it needed nine.
 
@@ -39,7 +39,7 @@ The table has the rules in 20 seeds with 2,133 samples, and in brackets with 6,4
 
 **What failed.** A second test of uniformity, on the privileged ports alone, has no power with ten of them. With 800 samples it gave a rule to 8 of 20 crowds that had none before. Requiring three ports on each side of 512 replaced it. Taking nine low destination ports for a flood whenever the source port is random dropped downloads from peers, so most of the rise must go there.
 
-**Tests.** `TestFullSegmentsOnGeneratedPortsHaveARule`, `TestTransfersOnClientPortsHaveNoRule` and `TestFloodOfFullSegmentsHasARuleInASharedDraw`. The scripts are `low_port_verdicts.py`, with and without `--download`, and `crowd_with_low_ports_gets_rule.py`.
+**Tests.** `TestFullSegmentsOnGeneratedPortsHaveARule`, `TestTransfersOnClientPortsHaveNoRule` and `TestFloodOfFullSegmentsHasARuleInASharedDraw`. The scripts are [`low_port_verdicts.py`](../process-tests.md), with and without `--download`, and [`crowd_with_low_ports_gets_rule.py`](../process-tests.md).
 
 **Cost.** Two inputs with the same samples still get one verdict. New clients whose ports are uniform from below 512 are a flood from those ports, and now get its rule with fewer samples and for narrow ranges too (`TestKnownBugNewClientsOnAllPortsGetARule`). No common system has such a default pool. A flood from one port to low ports that are not uniform, or all below 512, is a crowd of downloads, and has lost its rule.
 

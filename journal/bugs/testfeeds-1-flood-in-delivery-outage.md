@@ -1,6 +1,6 @@
 # testfeeds-1: a flood that ended while Alertmanager was unreachable notified nobody
 
-**Found by** the tester of the feeds, with Alertmanager 0.25 down for 45 s. The webhook got nothing, and no error remained.
+**Found by** the review of the feeds, with Alertmanager 0.25 down for 45 s. The webhook got nothing, and no error remained.
 
 **Cause.** A delivery posts only the newest state, and Alertmanager never notifies of an alert that it first receives as resolved. [Late alerts](../late-alerts.md) covered that for the other outages only.
 

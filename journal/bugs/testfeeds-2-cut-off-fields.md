@@ -1,6 +1,6 @@
 # testfeeds-2: a field that the copy of a header lacked counted as `none`
 
-Found by the tester of the feeds.
+Found by the review of the feeds.
 
 **How it showed.** An sFlow exporter copied 64 bytes of IPv6 SYN packets, or 128 bytes of them in Geneve from a listed balancer. The complete count of `syn` was 0 for 500,000, and a rule neither fired nor had an error. In the tunnel, so was that of the port.
 

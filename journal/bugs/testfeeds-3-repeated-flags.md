@@ -1,6 +1,6 @@
 # testfeeds-3: a repeated flag kept only its last value
 
-**Found by** the tester of the clients and connectors.
+**Found by** the review of the clients and connectors.
 
 **Symptom.** `edge --interface A --interface B` counted only B. Answers were complete, with half the total.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `checkRepeatedFlags` reads the command line a second time, without setting anything, and refuses two different values of a flag that keeps one. It covers all commands, and replaces the check in `analyze`. A wrapper around each flag's value was the first idea, and was dropped: `loadUnderFlags` sets each flag again, and the help inspects the value's type.
 
-**Test.** `TestSecondValueOfAFlagIsKeptOrRefused`, and `repeated_interface_flag.py`.
+**Test.** `TestSecondValueOfAFlagIsKeptOrRefused`, and [`repeated_interface_flag.py`](../process-tests.md).
 
 **Cost.** A script that overrides a flag by repeating it now fails, with the flag's name. The same value twice is accepted.

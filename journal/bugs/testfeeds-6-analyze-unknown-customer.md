@@ -1,6 +1,6 @@
 # testfeeds-6: `analyze` printed an exact 0 for a misspelled customer
 
-**Found by** the tester of the clients and connectors.
+**Found by** the review of the clients and connectors.
 
 **Symptom.** With `Acme` in the map, `analyze --key acme` printed 0 with no note. Only its JSON had `unknown_key`.
 
@@ -8,4 +8,4 @@
 
 **Fix.** They have the note and the column of the other queries.
 
-**Test.** `TestTotalsMarkAnUnknownCustomer`, and `analyze_unknown_customer.py`.
+**Test.** `TestTotalsMarkAnUnknownCustomer`, and [`analyze_unknown_customer.py`](../process-tests.md).

@@ -1,6 +1,6 @@
 # Three rules that were accepted, and could not work
 
-**Found by** the tester of the feeds, as leads.
+**Found by** the review of the feeds, as leads.
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # testfinal-1: a range gave the wrong reason for a gap after late summaries
 
-- **Found by:** the tester who checked a record of requests against the promises.
+- **Found by:** the review that checked a record of requests against the promises.
 - **How it showed:** after late summaries had arrived, a range named an edge's gap `no_summary`, although the summary of that epoch stated another reason, such as `started_mid_epoch`. The counts and `partial` were right.
 - **Cause:** a summed gap kept only its first reason. `history/late.go` subtracted the epochs of the late summaries, which were the ones with that reason.
 - **Fix:** a gap with both kinds of epoch also keeps the first reason that a summary stated, and the number of such epochs. That reason applies once no more epochs remain.

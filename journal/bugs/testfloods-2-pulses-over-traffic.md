@@ -1,12 +1,12 @@
 # testfloods-2: pulses over a key's ordinary traffic satisfied `for`
 
-**Found by** the tester of the fix of testrules-3. Pulses of 4 s in 10 satisfied `for: 30s` after 80 s, if the key had 0.3 to 0.5 times the threshold between them. Release 2b44958 fires too, after 50 s.
+**Found by** the review of the fix of testrules-3. Pulses of 4 s in 10 satisfied `for: 30s` after 80 s, if the key had 0.3 to 0.5 times the threshold between them. Release 2b44958 fires too, after 50 s.
 
 **Cause.** Once the ordinary traffic was in its baseline, an edge reported only the pulses. The leader knew the rest only as a total, and had to allow that it filled the gaps.
 
 **Fix.** Under a rule with `for`, an edge reports a key until the end of the epoch after its last rise. The windows between the pulses are then counted.
 
-**Tried first.** The tester suggested comparing the total's upper bound with the whole deficit, in place of the estimate with half of it. The table has the lowest ordinary traffic, in thresholds, at which any of three seeds fired in 22 epochs, for pulses of 4 s at 5 times the threshold and `for: 30s`.
+**Tried first.** The review suggested comparing the total's upper bound with the whole deficit, in place of the estimate with half of it. The table has the lowest ordinary traffic, in thresholds, at which any of three seeds fired in 22 epochs, for pulses of 4 s at 5 times the threshold and `for: 30s`.
 
 | | One edge | Four edges |
 | --- | --- | --- |

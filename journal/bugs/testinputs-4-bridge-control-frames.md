@@ -1,6 +1,6 @@
 # testinputs-4: a healthy bridge was partial for good
 
-Found by the tester of the changes to the inputs. The [fix of K16](inputs-3-4-K16-audit-margins.md) caused it.
+Found by the review of the changes to the inputs. The [fix of K16](inputs-3-4-K16-audit-margins.md) caused it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # testinputs-5: the allowance for short segments had no sampling variance
 
-Found by the tester of the changes to the inputs, in the [fix of inputs-7](inputs-7-sflow-short-segments.md).
+Found by the review of the changes to the inputs, in the [fix of inputs-7](inputs-7-sflow-short-segments.md).
 
 ## How it showed
 

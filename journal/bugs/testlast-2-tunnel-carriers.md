@@ -1,6 +1,6 @@
 # testlast-2 and K22: more tunnels that counted twice beside their carrier
 
-The tester of the last fixes found testlast-2. `external` mode was known.
+The review of the last fixes found testlast-2. `external` mode was known.
 
 **How it showed.** `--interface wire0,overlay` gave a complete 1,600 for 800 packets if the VXLAN's forwarding entries used `nhid` or `via`, if a rule selected the route by the source address, or in `external` mode.
 

@@ -1,6 +1,6 @@
 # testlate-1: a flood in an outage of Alertmanager notified nobody if its key had a delivered late alert
 
-**Found by** the tester of the late alerts, as a missed case of [testfeeds-1](testfeeds-1-flood-in-delivery-outage.md). After an outage of 11 minutes, the webhook got only a resolution.
+**Found by** the review of the late alerts, as a missed case of [testfeeds-1](testfeeds-1-flood-in-delivery-outage.md). After an outage of 11 minutes, the webhook got only a resolution.
 
 **Cause.** The second flood renewed the key's late alert, which still counted as delivered, and so ended after 10 minutes.
 

@@ -1,6 +1,6 @@
 # testlate-2: "no edge of the scope counts egress" while such an edge was only down
 
-**Found by** the tester of the late alerts, with one edge that counts egress and one that does not.
+**Found by** the review of the late alerts, with one edge that counts egress and one that does not.
 
 **Cause.** One edge without the direction was enough for that text, once no edge was covered. Only a summary shows whether an edge counts a direction.
 

@@ -1,6 +1,6 @@
 # testlate-3, -4, -5 and -7: the scan of history's minutes repeated and lost alerts
 
-**Found by** the tester of the late alerts, in the [scan of minutes](alerts-15-late-epochs-skipped.md).
+**Found by** the review of the late alerts, in the [scan of minutes](alerts-15-late-epochs-skipped.md).
 
 | ID | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
@@ -23,4 +23,4 @@ The scripts are `restore_repeats_alerts.py` and `upgrade_repeats_alerts.py` (sin
 
 **Open.** With a retention of over 30 minutes, an epoch that is still stored has no late tables, and is recorded again instead. The poll does not track that, and the rule has only the error. `TestKnownBugScanIsNotRepeatedForAStoredEpochThatHistoryRecordsLater` is the expected failure, on a scripted cluster. A version on a coordinator showed the bug too, but twice timed out under the race detector: its scan was due for a retry, and the clock of the test stood still.
 
-**Reopened by refill, and fixed.** Edges send a restored shard every summary since its backup, and each was a late summary to the rules, so `restore_repeats_alerts.py` failed again. The edge now marks a [refill](../refill.md#alerts), which starts no scan.
+**Reopened by refill, and fixed.** Edges send a restored shard every summary since its backup, and each was a late summary to the rules, so [`restore_repeats_alerts.py`](../process-tests.md) failed again. The edge now marks a [refill](../refill.md#alerts), which starts no scan.

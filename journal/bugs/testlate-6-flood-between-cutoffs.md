@@ -1,6 +1,6 @@
 # testlate-6: a flood that arrived between two shards' cutoffs gave neither an alert nor an error
 
-**Found by** the tester of the late alerts, with a `retention` of one minute and a shard whose cutoff lagged after a restart.
+**Found by** the review of the late alerts, with a `retention` of one minute and a shard whose cutoff lagged after a restart.
 
 **Cause.** The shard accepted the summary above its own cutoff, so it noted no late arrival. The first shard had deleted that epoch, so the sum of the shards' revisions lost as much as it gained, and the epoch was not evaluated again. A retention of 30 minutes or more has a limit by the clock that covers this.
 

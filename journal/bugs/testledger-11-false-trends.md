@@ -1,6 +1,6 @@
 # testledger-11: `changes` gave steady keys a trend
 
-- **Found by:** the tester of the bookkeeping, as a lead: 19 of 326 stated trends were wrong, all near their bounds.
+- **Found by:** the review of the bookkeeping, as a lead: 19 of 326 stated trends were wrong, all near their bounds.
 - **How it showed:** the manual promises a trend only if sampling cannot explain it. With 100 sampled keys of equal size, of which one rose, 196 of 200 answers gave a trend to a steady key.
 - **Cause:** a trend followed from the row's own bounds, which may miss in 4% of the rows. The bounds were right, but the rows that get a trend are the ones that miss.
 - **Fix:** the trends of an answer share one tail probability. Ranked keys divide it by their shares of the traffic, and named keys equally. The bounds are unchanged.
@@ -13,7 +13,7 @@
 | 20 named keys | 120 | 4 |
 
 - **Cost:** a row whose bounds just exclude 0 can be `unclear`. In the cases of `TestChangesCoverTheTrueDifferences`, 981 rows keep a trend, of 1,000.
-- **Limit:** up to 4% of the answers about steady keys still have a trend. No test on samples reaches 0. In a shorter rerun of the tester's load with seed 9006, none of 87 trends was false, against 10 of 85.
+- **Limit:** up to 4% of the answers about steady keys still have a trend. No test on samples reaches 0. In a shorter rerun of the review's load with seed 9006, none of 87 trends was false, against 10 of 85.
 
 ## The false trends of later records
 

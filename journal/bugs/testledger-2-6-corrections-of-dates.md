@@ -1,6 +1,6 @@
 # testledger-2, testledger-6: corrections of dates that succeeded wrongly
 
-Found by the tester of the bookkeeping.
+Found by the review of the bookkeeping.
 
 | ID | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
@@ -22,10 +22,10 @@ That case of the script demanded a partial answer after any failure. It now acce
 | Mark the answers of any cut-off shard | Every epoch of 31 days can be corrected, so all would be partial. |
 | Only check that the shards are reachable | A partition can begin between the check and the commit. It is all that happens before feature version 3. |
 
-The first version of the refusal named no time, so repeating an age gave a later start. `repeated_since_moves_date.py` caught that. It now stores the start with the time
+The first version of the refusal named no time, so repeating an age gave a later start. [`repeated_since_moves_date.py`](../process-tests.md) caught that. It now stores the start with the time
 from the error, and then checks as before that the age does not move it.
 
-With a whole shard paused, the failure took 186 s, as the tester of the fixes to pruning and corrections found: the client also waited for each paused coordinator.
+With a whole shard paused, the failure took 186 s, as the review of the fixes to pruning and corrections found: the client also waited for each paused coordinator.
 The error now has the type `shard_unconfirmed`, which is final (`TestUnconfirmedShardIsNotTriedOnOtherCoordinators`). The operator repeats the call if the shard was only in an election.
 
 ## Cost and limits

@@ -1,6 +1,6 @@
 # testledger-4 and testledger-5: a cut-off shard works from its old catalog
 
-**Found by** the tester of the core, whose record had removed edges in a roster.
+**Found by** the review of the core, whose record had removed edges in a roster.
 
 ## testledger-4: stale lists without a mark
 

@@ -1,6 +1,6 @@
 # testledger-8, testledger-9: a repeated `fleet remove --as-of` conflicted with itself, or erased another edge
 
-Both were leads of the tester of the bookkeeping. [`as_of_is_repeated.py`](../process-tests.md) shows them, the second with `--enrolled-again`.
+Both were leads of the review of the bookkeeping. [`as_of_is_repeated.py`](../process-tests.md) shows them, the second with `--enrolled-again`.
 
 ## The conflict
 

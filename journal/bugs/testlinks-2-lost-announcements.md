@@ -1,6 +1,6 @@
 # testlinks-2: a bridge lost a deleted port's last frames when many links changed
 
-**Found by** the tester of the last fixes, as a missed case of [testconnect-12](testconnect-12-bridge-ports.md).
+**Found by** the review of the last fixes, as a missed case of [testconnect-12](testconnect-12-bridge-ports.md).
 
 **How it showed.** If 8 or more containers stopped between two readings of a captured bridge, the 3,000 frames of a port that was deleted after them were a complete 0. So were those of a TAP device.
 

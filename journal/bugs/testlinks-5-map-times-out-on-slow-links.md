@@ -1,6 +1,6 @@
 # testlinks-5: a large customer map was never stored over slow peer links
 
-**Found by** the tester of the fixes for links and inputs.
+**Found by** the review of the fixes for links and inputs.
 
 **Symptom.** At 80 kB/s for each peer connection, `customers set` with 55,000 prefixes always failed with "in contact with no leader", although the leader was stable. Release 2b44958 does the same.
 

@@ -1,6 +1,6 @@
 # The mark of a repeated customer map was lost in three ways
 
-IDs: testmaps-1 and testmaps-2. Found by the tester of the fix of testtools-3, who also gave the third as a lead.
+IDs: testmaps-1 and testmaps-2. Found by the review of the fix of testtools-3, which also gave the third as a lead.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a restore, alerts named the wrong customer
 
-ID: testmerge-4. Found by the tester of the merges.
+ID: testmerge-4. Found by the review of the merges.
 
 **How it showed.** After a restore had lost a customer map, alerts fired for the key `#2`. After a map with other IDs, or a renumbering merge, they fired for a customer without traffic. They were marked as partial.
 
@@ -8,11 +8,11 @@ ID: testmerge-4. Found by the tester of the merges.
 
 **Fix.** A report lists the digests of its maps. If no schema names one of them, the rules that read customers ignore its rises of the IDs that the restored map lacks or a merge has changed, have an error, and pull the epoch in place of its tables, which marks the edge. Other rules use the report as before.
 
-**What failed.** The first fix ignored every rise by customer under such a map, and said nothing. The tester of the fix (testagain-2) showed that one lost map then silenced those rules for the whole fleet (`restore_blinds_customer_rules.py`). A later map only appends customers, so the restored map's IDs hold.
+**What failed.** The first fix ignored every rise by customer under such a map, and said nothing. The review of the fix (testagain-2) showed that one lost map then silenced those rules for the whole fleet ([`restore_blinds_customer_rules.py`](../process-tests.md)). A later map only appends customers, so the restored map's IDs hold.
 
 **Remains.** If the restore has also lost a merge that renumbered the backup's customers, those IDs do not hold, and an alert can name the wrong customer, marked as partial. `TestKnownBugFloodUnderALostMapFiresForNoCustomerOrTheWrongOne` shows that, and the miss of a customer that only the lost map has.
 
-**Test.** `TestCustomerRulesIgnoreCountsUnderAnUnknownMap`, and `alert_names_wrong_customer.py` in both forms.
+**Test.** `TestCustomerRulesIgnoreCountsUnderAnUnknownMap`, and [`alert_names_wrong_customer.py`](../process-tests.md) in both forms.
 
 **Cost.** 10 bytes in each report of a cluster with a customer map. Until a lost map is repeated, or the roster is confirmed, rules miss the customers that only it has, and rules by customer that need whole epochs do not fire. An edge of release 2b44958 states no digest, and is read as before.
 

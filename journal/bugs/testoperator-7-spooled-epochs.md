@@ -1,6 +1,6 @@
 # The spooled epochs of an outage were read under the backup's catalog
 
-ID: testoperator-7. Found by the tester of the operator's tools.
+ID: testoperator-7. Found by the review of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # testops-1: a member without a quorum let a revoked token make changes
 
-**Found by** the tester of named tokens, from the comment that such a member "commits no change".
+**Found by** the review of named tokens, from the comment that such a member "commits no change".
 
 **How it showed.** One follower of shard 1 was cut off from its shard, but not from the first. `token revoke` succeeded, since shard 1 had copied the revocation. Through that follower, the revoked admin token then read the audit log, revoked another token and created an admin token.
 

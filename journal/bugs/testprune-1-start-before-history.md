@@ -1,6 +1,6 @@
 # testprune-1: a start that precedes history could not be corrected
 
-- **Found by:** the tester of the fixes to pruning and corrections.
+- **Found by:** the review of the fixes to pruning and corrections.
 - **How it showed:** after `fleet update --since` with a time over a day before the shard's history, the right time failed with `not_recorded`, for good. Every report over those epochs stayed partial.
 - **Cause:** the fix of testledger-6 took `not_recorded` for a transient failure, by reading alone. History gives that reason permanently to the epochs before its first.
 - **Fix:** the reason counts as "no summary" again. Retention keeps a summary until history has recorded it, and the check of stored summaries comes first.

@@ -1,6 +1,6 @@
 # testprune-3: after the upgrade, an added shard called retained reports expired
 
-- **Found by:** the tester of the fixes to pruning and corrections.
+- **Found by:** the review of the fixes to pruning and corrections.
 - **How it showed:** 2b44958 had compacted the catalog of a shard whose first edge came later than the cluster's. After the upgrade, its coordinators exported 16,000 packets for 32,000, and marked the rest as `expired`. The first shard's answer stayed whole.
 - **Cause:** the fix of [testledger-1](testledger-1-young-shard-prunes-records.md) excludes the time before any snapshot, and this one had dropped no record. A snapshot does not show that: its IDs reveal a removed edge, but not an earlier region or direction.
 - **Fix:** the first shard still has those changes. Its status report states up to which epoch nothing has ended: no record of an edge, and no map that has dropped a customer. A shard whose snapshot is within that span excludes only what the first shard does.
@@ -10,4 +10,4 @@
 
 ## A pruned update made expired time `not_enrolled`
 
-A lead of the same tester, shown only in the router. A range took the cluster's start for unknown only if the first edge had no record at all. If that edge had changed its region or directions, and its first record was pruned, the time up to the update read as `not_enrolled`, and a series of it was complete. The start is now unknown also if any record starts by the snapshot's epoch. `TestTimeOfAPrunedRegionIsAfterTheOrigin` shows it. It costs only a label: time before the start is `expired` in a range that is partial anyway.
+A lead of the same review, shown only in the router. A range took the cluster's start for unknown only if the first edge had no record at all. If that edge had changed its region or directions, and its first record was pruned, the time up to the update read as `not_enrolled`, and a series of it was complete. The start is now unknown also if any record starts by the snapshot's epoch. `TestTimeOfAPrunedRegionIsAfterTheOrigin` shows it. It costs only a label: time before the start is `expired` in a range that is partial anyway.

@@ -1,6 +1,6 @@
 # testqueries-3: a removed edge that has reported leaves `load_unknown` for good
 
-- **Found by:** the tester of the query fixes. The flag came with the fix of queries-1.
+- **Found by:** the review of the query fixes. The flag came with the fix of queries-1.
 - **How it showed:** an edge started in the last epoch of a five-minute step, reported three epochs and was removed. After the retention and a restart, `percentile --min-coverage 50%` exited with 3 at 96.8%.
 - **Cause:** the step was rolled up before the edge's first whole summary. Only memory and retained summaries had its later load.
 - **Fix:** when history records an epoch, it stores the load of each edge that the previous epoch lacks with none, if that is known by then. A search for an unknown load reads that key last. Earlier releases apply the write and ignore the key.

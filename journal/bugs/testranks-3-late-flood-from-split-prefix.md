@@ -1,6 +1,6 @@
 # testranks-3: a late flood from a split prefix gave neither an alert nor an error
 
-- **Found by:** the tester of the [fix for split prefixes](testdates-1-split-prefix-hides-a-key.md).
+- **Found by:** the review of the [fix for split prefixes](testdates-1-split-prefix-hides-a-key.md).
 - **How it showed:** the minority of a /24 flooded while the shard was down. Its rule had no error afterwards, as it has for the same flood on time.
 - **Cause:** a late evaluation discarded its errors, because the newest epoch shows those of the rule. This one depends on the epoch's traffic.
 - **Fix:** the evaluation keeps the epoch, and the rule has the error for 10 minutes, as long as a late alert fires. The same holds for a minute of history, whose `max_omitted_estimate` is now scaled to the mean as its rows are.

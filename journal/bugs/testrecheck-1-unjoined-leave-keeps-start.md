@@ -1,6 +1,6 @@
 # testrecheck-1: a leave before the first join keeps the failed start
 
-**Found by** the tester of the last record check.
+**Found by** the review of the last record check.
 
 **Symptoms.** A host's first start failed while the coordinators were down, and it then left with `--leave`. When it joined later in the same boot, the epochs since the leave became partial. A packaged shutdown ends the boot, and so is not affected.
 

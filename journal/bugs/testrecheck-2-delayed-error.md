@@ -1,6 +1,6 @@
 # testrecheck-2: the error for an edge that has left comes 12 minutes late
 
-**Found by** the tester of the last record check, in one of twelve runs (seed 93608, during a rolling upgrade).
+**Found by** the review of the last record check, in one of twelve runs (seed 93608, during a rolling upgrade).
 
 **Symptoms.** A host was cut off, restarted, delivered its spool and left. Six of its floods fired no rule on a field that is not pushed, as testbook-2 explains. When the run ended 150 s later, the rule's error did not cover their epochs yet.
 

@@ -1,6 +1,6 @@
 # testrecord-1: a series was refused for a region whose epochs had expired
 
-- **Found by:** the tester of the record.
+- **Found by:** the review of the record.
 - **How it showed:** after the last edge of a region had moved away, a series with steps of 10 s over that edge's time got status 400, `there is no region`. Longer steps answered.
 - **Cause:** a series without a point returned the error of its last empty step, although the steps with edges had only expired.
 - **Fix:** it is refused only if the roster has no edge of the scope in the range. Otherwise it is partial, and names the expired time. Pulled series and percentiles are built by the same code.

@@ -1,6 +1,6 @@
 # A confirmation passed while a shard had no quorum
 
-ID: testrecovery-1. Found by the tester of the recovery's fixes.
+ID: testrecovery-1. Found by the review of the recovery's fixes.
 
 ## How it showed
 

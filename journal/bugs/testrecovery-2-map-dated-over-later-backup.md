@@ -1,6 +1,6 @@
 # A repeated customer map was dated over another shard's backup
 
-ID: testrecovery-2. Found by the tester of the recovery's fixes. The fix of testoperator-7 had caused it.
+ID: testrecovery-2. Found by the review of the recovery's fixes. The fix of testoperator-7 had caused it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A repeated update was not marked after the restore of an older backup
 
-ID: testrecovery-3. Found by the tester of the recovery's fixes.
+ID: testrecovery-3. Found by the review of the recovery's fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A merge dropped a lost rotation
 
-ID: testrecovery-4. Found by the tester of the recovery's fixes. Release 2b44958 has it too.
+ID: testrecovery-4. Found by the review of the recovery's fixes. Release 2b44958 has it too.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A merge renumbers the customers of a map that was set after the restore
 
-ID: testrecovery-5. Found by the tester of the recovery's fixes.
+ID: testrecovery-5. Found by the review of the recovery's fixes.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The maps since the restore keep their dates. The merge gives each the IDs of the
 
 The cache of customer names had a related fault: for a moment after a merge it could name the new IDs by the former map. It now serves only a map that a schema names.
 
-If a later map is pending at the merge, the one in force gets a digest under which no map is stored. The tester of the merges saw edges fail to fetch it. They are now sent its original digest, which they have (`TestEdgesKeepTheMapThatAMergeRenumbersBeforeAPendingOne`). An edge that never had that map is `configuration_mismatch` until the pending one applies.
+If a later map is pending at the merge, the one in force gets a digest under which no map is stored. The review of the merges saw edges fail to fetch it. They are now sent its original digest, which they have (`TestEdgesKeepTheMapThatAMergeRenumbersBeforeAPendingOne`). An edge that never had that map is `configuration_mismatch` until the pending one applies.
 
 ## Remains
 

@@ -1,6 +1,6 @@
 # A merge takes a region's past epochs from the shard that has them
 
-ID: testrecovery-6. Found by the tester of the recovery's fixes.
+ID: testrecovery-6. Found by the review of the recovery's fixes.
 
 ## How it showed
 

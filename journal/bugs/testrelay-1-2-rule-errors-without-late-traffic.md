@@ -1,6 +1,6 @@
 # testrelay-1 and testrelay-2: "reported too late" without late traffic
 
-The tester of the last fixes to late alerts found both. The first is a stated limit, and the second is fixed.
+The review of the last fixes to late alerts found both. The first is a stated limit, and the second is fixed.
 
 ## testrelay-1: the restart of an eBPF edge with pins
 

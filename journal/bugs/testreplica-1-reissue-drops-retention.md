@@ -1,6 +1,6 @@
 # testreplica-1: a reissued file lost the retention of `init`
 
-**Found by** the tester of the replica's fixes.
+**Found by** the review of the replica's fixes.
 
 **Symptom.** A cluster from `init --retention 24h` of 2b44958 had a machine reissued by this release, or a backup from before the upgrade restored onto reissued machines. The shard then deleted summaries after 30 minutes, without a message.
 

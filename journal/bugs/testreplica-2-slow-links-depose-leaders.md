@@ -1,6 +1,6 @@
 # testreplica-2: slow peer links deposed one leader after another
 
-**Found by** the tester of the replica's fixes.
+**Found by** the review of the replica's fixes.
 
 **Symptom.** At 160 kB/s for each peer connection, `customers set` with 55,000 prefixes failed three times with "no quorum", and four leaders gave up. 2b44958 stored the map in 9 s.
 

@@ -1,6 +1,6 @@
 # testreplica-3 and testreplica-4: addresses in the restore procedures
 
-**Found by** the tester of the replica's fixes.
+**Found by** the review of the replica's fixes.
 
 ## testreplica-3: a drill at a retired address
 

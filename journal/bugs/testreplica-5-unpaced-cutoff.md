@@ -1,6 +1,6 @@
 # testreplica-5: a replaced leader had no monotonic limit on its cutoff
 
-**Found by** the tester of the replica's fixes.
+**Found by** the review of the replica's fixes.
 
 **Symptom.** A coordinator started with an empty data directory, waited 12 s for admission, and later led. When the shard's clocks jumped by 3 days for 25 s, the cutoff followed. It never falls, so the shard refused every summary as expired.
 

@@ -1,6 +1,6 @@
 # testroster-1, testroster-2, testroster-4: a removed host joined again with wrong dates
 
-Found by the tester of the roster's fixes.
+Found by the review of the roster's fixes.
 
 ## How they showed
 

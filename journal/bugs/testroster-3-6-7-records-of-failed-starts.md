@@ -1,6 +1,6 @@
 # testroster-3, testroster-6, testroster-7: failed starts had no record, or one that was too long
 
-Found by the tester of the roster's fixes.
+Found by the review of the roster's fixes.
 
 | ID | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |

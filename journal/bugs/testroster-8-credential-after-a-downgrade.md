@@ -1,6 +1,6 @@
 # testroster-8: the previous edge could not start with a new host's credential
 
-- **Found by:** the tester of the roster's fixes.
+- **Found by:** the review of the roster's fixes.
 - **How it showed:** a host joined with this release and was rolled back to 2b44958. The edge exited with `unknown key "first_epoch"`.
 - **Cause:** a join stored its first epoch as a key of `credential.yaml`, and every release refuses unknown keys.
 - **Fix:** the value is a comment on the file's first line.

@@ -1,6 +1,6 @@
 # testrules-4: small joining hosts missed the fleet's target at 15% of the default budget
 
-The tester of the fix of [testtools-7](testtools-7-joins-have-no-budget.md) found it. In a fleet of six shards with two edges of 1 M packets/s, three hosts with 20,000 packets/s joined together. They got a weight of 21.5 for 6.8, and 60 to 88 keys missed their target in that epoch. `status` blamed a change of traffic.
+The review of the fix of [testtools-7](testtools-7-joins-have-no-budget.md) found it. In a fleet of six shards with two edges of 1 M packets/s, three hosts with 20,000 packets/s joined together. They got a weight of 21.5 for 6.8, and 60 to 88 keys missed their target in that epoch. `status` blamed a change of traffic.
 
 **Cause.** That fix assumes the busiest edge's load for each host, and fits it into half of one shard's part of the unused budget. It did so under a budget that follows the load too, which no operator has set and which has room for the fleet's growth. The miss was not named as the join's, because `status` describes the next epoch's plan, which knows the hosts' loads.
 

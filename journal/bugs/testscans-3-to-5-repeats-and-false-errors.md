@@ -1,6 +1,6 @@
 # testscans-3 to -5: a repeated alert, an unmarked region and a false error
 
-**Found by** the tester of the fixes of late alerts. Its scripts have been [replaced](../process-tests.md).
+**Found by** the review of the fixes of late alerts. Its scripts have been [replaced](../process-tests.md).
 
 ## testscans-3: a delivered alert was repeated as a late one
 
@@ -10,7 +10,7 @@
 
 **Fix.** Each attempt keeps the firings that earlier ones have delivered, while they are listed as unsent.
 
-**Tests.** `TestDeliveredFiringIsNotRepeatedIfTheNextPostFails` and `delivered_alert_is_repeated.py`.
+**Tests.** `TestDeliveredFiringIsNotRepeatedIfTheNextPostFails` and [`delivered_alert_is_repeated.py`](../process-tests.md).
 
 ## testscans-4: a cut-off shard showed a region as empty and complete
 
@@ -20,7 +20,7 @@
 
 **Fix.** It takes `roster_unconfirmed` from the epoch's other rows.
 
-**Tests.** `TestRegionWithoutARowIsPartialIfTheRosterIsUnconfirmed` and `cut_off_shard_shows_empty_region.py`.
+**Tests.** `TestRegionWithoutARowIsPartialIfTheRosterIsUnconfirmed` and [`cut_off_shard_shows_empty_region.py`](../process-tests.md).
 
 ## testscans-5: a late edge and another's restart gave a false error
 
@@ -30,6 +30,6 @@
 
 **Fix.** An edge whose table the leader has is charged the largest count in that.
 
-**Tests.** `TestEdgeWithoutSamplesIsNoErrorIfItsTableIsCalm` and `late_edge_blames_restarted_edge.py`.
+**Tests.** `TestEdgeWithoutSamplesIsNoErrorIfItsTableIsCalm` and [`late_edge_blames_restarted_edge.py`](../process-tests.md).
 
 **What remains.** The leader keeps tables for a minute. After a longer delay or a change of leader, or with more than four such edges, the rule cannot rule out a flood and still has the error.

@@ -1,6 +1,6 @@
 # testsecond-3: a trickle made a UDP flood a flash crowd
 
-**Found by** the tester of the follow-up changes. It is a regression of the fix of testalerts-2.
+**Found by** the review of the follow-up changes. It is a regression of the fix of testalerts-2.
 
 **Symptom.** A server with only TCP had 250 packets/s of UDP in the oldest baseline. A UDP flood of 50,000 packets/s is then `ordinary`, even to random ports, and one that is 90% NTP reflection is `inseparable`. Release 2b44958 gives each a rule. The alert itself fires.
 
@@ -8,9 +8,9 @@
 
 **Fix.** Older matches are taken for a probe, and the rule is called unproved, if two things hold. The term has one length or random ports, and the flood has 50 times their rate (the term itself 10 times).
 
-The tester suggested requiring a common destination port, and keeping any rule that has a known vector. Both were rejected on paper. The first gives a rule to a media relay that returns from an outage, and none to the flood on port 80. The second drops a service that returns during a reflection. The ratio alone would drop a small service with a large crowd. Each of the three is now a case of the test.
+The review suggested requiring a common destination port, and keeping any rule that has a known vector. Both were rejected on paper. The first gives a rule to a media relay that returns from an outage, and none to the flood on port 80. The second drops a service that returns during a reflection. The ratio alone would drop a small service with a large crowd. Each of the three is now a case of the test.
 
-**Test.** `TestRuleSparesWhatAnyBaselineShows`, and `probe_makes_flood_ordinary.py`.
+**Test.** `TestRuleSparesWhatAnyBaselineShows`, and [`probe_makes_flood_ordinary.py`](../process-tests.md).
 
 **Cost.** A service of one length or of random ports gets an unproved rule if it returns from an outage with 50 times its traffic. A flood of many lengths on one port is still `ordinary` after a trickle, since its samples are those of a small service and its crowd. `TestKnownBugCrowdGetsARuleOrFloodGetsNone` shows both.
 

@@ -1,7 +1,7 @@
 # testthird-1, testthird-2, testsecond-4: the record of a removed host's undelivered epochs
 
-Found by the tester of the last fixes. Both are regressions of the fix for testroster-2 and testroster-4.
-The tester of the second fixes found testthird-2 independently, as testsecond-4: of six removed hosts whose token had six counts left, three were refused.
+Found by the review of the last fixes. Both are regressions of the fix for testroster-2 and testroster-4.
+The review of the second fixes found testthird-2 independently, as testsecond-4: of six removed hosts whose token had six counts left, three were refused.
 
 | ID | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
@@ -26,7 +26,7 @@ and they weigh it. `TestEndedJoinWeighsAsTheLoadThatItStates`, `TestLostEpochsWa
 
 ## testprune-2: a drained host weighed nothing
 
-The tester of the fixes to pruning and corrections found that the first version stated the last summary, which before a shutdown is typically idle.
+The review of the fixes to pruning and corrections found that the first version stated the last summary, which before a shutdown is typically idle.
 A range with 7.6% of its traffic claimed 99.75%, and passed `--min-coverage 75%`. The request now has the largest totals of its epochs.
 The mean was rejected, since it is too low for a range of only the busy epochs. The share is therefore too low for the quiet ones, and the host reads
 every lost summary once before it joins. `TestLostEpochsWaitForTheJoinAndNameTheRemovedEdge` and [`drained_host_weighs_nothing.py`](../process-tests.md) show it.

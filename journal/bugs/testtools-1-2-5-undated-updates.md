@@ -1,6 +1,6 @@
 # Three ways around the mark of an undated update
 
-ID: testtools-1, testtools-2, testtools-5. Found by the tester of the operator's tools.
+ID: testtools-1, testtools-2, testtools-5. Found by the review of the operator's tools.
 
 A `fleet update` that is repeated after a restore has lost its date, so both regions are partial from the backup until then. In each case below they were complete and wrong.
 

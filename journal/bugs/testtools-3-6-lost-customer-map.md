@@ -1,6 +1,6 @@
 # Edges returned to the backup's customer map, and only some summaries dated the repeated one
 
-IDs: testtools-3 and testtools-6. Found by the last tester of the operator's tools.
+IDs: testtools-3 and testtools-6. Found by the last review of the operator's tools.
 
 ## How it showed
 
@@ -38,7 +38,7 @@ Sending no configuration while summaries wait would also hold back new addresses
 
 ## No summary under the lost map
 
-The writer of the expected failures saw, in the test cluster, that the epochs before the repetition were complete under the backup's map if no summary under the lost map reached a shard. `lost_map_without_summary.py` shows it on real processes in two ways: the edge loses its data directory together with the shard, or, with `--intact`, its shard is down from before the map until after the restore. Four and five epochs billed the former customer.
+The writer of the expected failures saw, in the test cluster, that the epochs before the repetition were complete under the backup's map if no summary under the lost map reached a shard. `lost_map_without_summary.py` (since deleted) shows it on real processes in two ways: the edge loses its data directory together with the shard, or, with `--intact`, its shard is down from before the map until after the restore. Four and five epochs billed the former customer.
 
 **Cause.** Only a summary could date a repeated map. Without one, the catalog took the repetition for the true date.
 

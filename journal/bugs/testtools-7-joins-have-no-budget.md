@@ -1,6 +1,6 @@
 # testtools-7: joining hosts took up to 9 times a fixed fleet budget
 
-The tester of the operator's tools found it. One host joined an empty fleet 8.5 s into an epoch, and nine more 1.3 s later, each with 500,000 packets/s. The next epoch took 447,609 samples/s of a budget of 50,000. Release 2b44958 kept the budget.
+The review of the operator's tools found it. One host joined an empty fleet 8.5 s into an epoch, and nine more 1.3 s later, each with 500,000 packets/s. The next epoch took 447,609 samples/s of a budget of 50,000. Release 2b44958 kept the budget.
 
 **Cause.** It is that of [testalloc-2](testalloc-2-cold-start-by-joins.md). Since the fix of fleet-9, a joining host counts at a plan for a load of 0, and no case of the envelope has its work. The earlier fix assumed a load only until the fleet's first summary. A warm fleet had the same fault: twelve hosts beside one like them took 4.2 times the budget in a test.
 

@@ -1,6 +1,6 @@
 # A merge took an update of one field, or a repetition, for a contradiction
 
-ID: testtools-8. Two leads of the last tester of the operator's tools, reproduced by the fixer.
+ID: testtools-8. Two leads of the last review of the operator's tools, reproduced during the fix.
 
 ## How it showed
 
@@ -21,11 +21,11 @@ A third lead needed no change. A lost region that is added again without `--shar
 
 ## What failed
 
-The first fix dropped any updates that equalled the last lost ones. The tester of the merges (testmerge-1) moved an edge to a region and back, before the backup and again after the confirmation, and the merge erased the second stay. An update now counts as a repetition only if it was recorded as undated, and its original lies in its undated epochs and is absent from the first shard. `stale_shard_erases_update.py` shows it.
+The first fix dropped any updates that equalled the last lost ones. The review of the merges (testmerge-1) moved an edge to a region and back, before the backup and again after the confirmation, and the merge erased the second stay. An update now counts as a repetition only if it was recorded as undated, and its original lies in its undated epochs and is absent from the first shard. `stale_shard_erases_update.py` (since deleted) shows it.
 
 ## Test
 
-`TestMergeKeepsOnlyTheUpdatesThatContradictLostOnes`, and `merge_keeps_repeated_updates.py` with and without `--directions`.
+`TestMergeKeepsOnlyTheUpdatesThatContradictLostOnes`, and `merge_keeps_repeated_updates.py` (since deleted) with and without `--directions`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # `fleet remove --as-of` failed after a restore of every shard
 
-ID: testtools-9. Found by the last tester of the operator's tools, in random recoveries.
+ID: testtools-9. Found by the last review of the operator's tools, in random recoveries.
 
 **How it showed.** For an edge of another shard, the command stored the removal, and then exited with 4 and "repeat the call", until the roster was confirmed. The manual asks for it before that.
 

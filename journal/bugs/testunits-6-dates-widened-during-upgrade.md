@@ -1,6 +1,6 @@
 # testunits-6: dates that a shard widens during an upgrade are never passed on
 
-**Found by** the tester of the systemd units and the catalog's fixes.
+**Found by** the review of the systemd units and the catalog's fixes.
 
 **Symptom.** `--as-of`, `--since` or a leave raced with summaries on one shard while another ran release 2b44958. After the upgrade, that shard's coordinators gave a complete 440, and the others a complete 200.
 
@@ -16,7 +16,7 @@ It cannot undo a correction. The sender has applied every correction up to its v
 | List every edge in the change that raises the version | Each entry would have to return in a change, and autoscaling leaves millions. |
 | List the edges whose dates meet their summaries | An upgrade can outlast the retention. |
 
-**Tests.** `TestEveryShardAdoptsAnEndThatWasWidenedBeforeTheUpgrade`, which fails without the fix, `TestComparisonPassesOnOnlyWiderDates`, and `widened_dates.py` and `leave_races_with_summary.py` with `--upgrade`.
+**Tests.** `TestEveryShardAdoptsAnEndThatWasWidenedBeforeTheUpgrade`, which fails without the fix, `TestComparisonPassesOnOnlyWiderDates`, and [`widened_dates.py`](../process-tests.md) and [`leave_races_with_summary.py`](../process-tests.md) with `--upgrade`.
 
 **Cost.** About 60 bytes for each edge of a shard's last 31 days, once for each process that leads it. A cluster whose dates agree commits nothing.
 

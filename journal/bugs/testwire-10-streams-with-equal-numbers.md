@@ -1,6 +1,6 @@
 # testwire-10: the stop of one of two streams with one identity is unmarked
 
-**Open.** Found by the second tester of the inputs, as a missed case of [inputs-6](inputs-6-sflow-second-stream.md).
+**Open.** Found by the second review of the inputs, as a missed case of [inputs-6](inputs-6-sflow-second-stream.md).
 
 **How it showed.** Two pmacct processes, one for each direction, had the default sub-agent ID. They started together under equal packet rates, so their datagram numbers stayed close. After the inbound one stopped, ingress was a complete 0 for 5,000 packets in each epoch.
 
@@ -18,9 +18,9 @@ Numbers that are this close do not say which stream a datagram belongs to, so th
 
 Marking every edge that sees reused numbers was not built. It would degrade such pairs while their counts are right, and the evidence ends with the stop, so a restart of the edge would forget it.
 
-**Test.** `TestKnownBugStopOfAStreamWithTheNumbersOfAnotherIsUnmarked`. With a sub-agent ID for each process, the tester saw the stop marked, with a valid bound.
+**Test.** `TestKnownBugStopOfAStreamWithTheNumbersOfAnotherIsUnmarked`. With a sub-agent ID for each process, the review saw the stop marked, with a valid bound.
 
-**A lead of the same tester** is no bug of the edge. With `pcap_interfaces_map` naming one interface in both directions, ingress was doubled. I decoded the datagrams without an edge: at a rate of 1, pmacct 1.7.7 exported 296 of 300 received packets twice, from one source with the same interfaces, and no sent packet.
+**A lead of the same review** is no bug of the edge. With `pcap_interfaces_map` naming one interface in both directions, ingress was doubled. I decoded the datagrams without an edge: at a rate of 1, pmacct 1.7.7 exported 296 of 300 received packets twice, from one source with the same interfaces, and no sent packet.
 
 ## Fixed later, by a declaration
 

@@ -1,6 +1,6 @@
 # testwire-4: a restart made a replaced sFlow edge refuse its switch
 
-Found by the tester of the edge, as a regression of the fix of [testcore-7](testcore-7-sflow-roster-file.md).
+Found by the review of the edge, as a regression of the fix of [testcore-7](testcore-7-sflow-roster-file.md).
 
 **How it showed.** A new machine took the shard's copy of the exporters, and restarted before the switch was pointed to it. The switch then sent from another source address, and the edge stayed missing with `dead_input`.
 

@@ -1,6 +1,6 @@
 # testwire-5: an edge whose disk hung followed only one move of its region
 
-Found by the tester of the edge.
+Found by the review of the edge.
 
 **How it showed.** After two moves during the hang, pulls of the edge were `pull_unreachable`.
 

@@ -1,6 +1,6 @@
 # testwire-6: pmacct's sent packets counted as ingress
 
-**Found by** the second tester of the inputs, with Debian's pmacctd 1.7.7 and its default settings.
+**Found by** the second review of the inputs, with Debian's pmacctd 1.7.7 and its default settings.
 
 **How it showed.** A host received 5,000 packets in an epoch and sent 15,000. Its ingress was a complete 19,920. With outbound capture and `sampled_direction: egress`, the sent packets were still ingress.
 
@@ -14,6 +14,6 @@
 
 ## testlinks-1: a regression of the first version
 
-I had treated two unknown interfaces the same way, on the guess that no common agent sends them. The tester of this change read in hsflowd's source that it does, for each received broadcast or multicast, and showed with constructed datagrams that one such sample degraded both directions of a healthy host.
+I had treated two unknown interfaces the same way, on the guess that no common agent sends them. The review of this change read in hsflowd's source that it does, for each received broadcast or multicast, and showed with constructed datagrams that one such sample degraded both directions of a healthy host.
 
 Such a sample is ingress again, unless `sampled_direction` says otherwise. Requiring other samples that name the port was not chosen: a mirror port has none. An agent that states no interface for sent packets would still count them as ingress without that setting; none is known. The cases about hosts in `TestCountsEachPacketOnceInOneDirection` and [`hsflowd_received_multicast.py`](../process-tests.md) show it.

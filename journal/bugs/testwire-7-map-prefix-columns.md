@@ -1,6 +1,6 @@
 # testwire-7: a customer map lost a column that excludes or adds prefixes
 
-**Found by** the second tester of the inputs, as missed cases of [testclients-1](testclients-1-map-columns.md).
+**Found by** the second review of the inputs, as missed cases of [testclients-1](testclients-1-map-columns.md).
 
 **How it showed.** Maps with `Excluded Prefix`, `Exclusions`, `IPv6` or `IPv6 Block`, or with two prefixes in a cell of `IPv6 Prefix`, were accepted without that column. Counts by customer were complete and wrong.
 
@@ -8,9 +8,9 @@
 
 **Fix.** Such rows are refused. Under a header about exclusion, any address in the cell is refused. Elsewhere a cell may be a list, and a network outside the row's prefix is also refused under a header that names an address family or a block.
 
-The tester suggested refusing every prefix that does not contain the row's. That would refuse inventories with a `DHCP Range` or a `Subnet Gateway`, which change nothing.
+The review suggested refusing every prefix that does not contain the row's. That would refuse inventories with a `DHCP Range` or a `Subnet Gateway`, which change nothing.
 
-The tester of this change (testlinks-4, `map_column_forms.py`) found my first version wrong in both directions. It missed lists in brackets and exclusions after a word, and it took each bare address in a list for a prefix, which refused a parent's range and a list of resolvers. I then counted only a list's prefixes without host bits; [testcatch-2](testcatch-2-map-lists.md) corrected that.
+The review of this change (testlinks-4, [`map_column_forms.py`](../process-tests.md)) found my first version wrong in both directions. It missed lists in brackets and exclusions after a word, and it took each bare address in a list for a prefix, which refused a parent's range and a list of resolvers. I then counted only a list's prefixes without host bits; [testcatch-2](testcatch-2-map-lists.md) corrected that.
 
 **Tests.** `TestColumnThatAddsOrExcludesPrefixesIsRefused` and [`map_ignores_prefix_columns.py`](../process-tests.md).
 

@@ -1,6 +1,6 @@
 # testwire-8: a UDP rule's length missed the datagrams that GRO had merged
 
-**Found by** the second tester of the inputs, as a missed case of [testconnect-6](testconnect-6-rule-misses-merged-segments.md).
+**Found by** the second review of the inputs, as a missed case of [testconnect-6](testconnect-6-rule-misses-merged-segments.md).
 
 **How it showed.** The service's socket had `UDP_GRO`, or the interface `rx-udp-gro-forwarding`. The nftables rule for bursts from one prefix tested a length, dropped 0.1% of them, and had no warning.
 

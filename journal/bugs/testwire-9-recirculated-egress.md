@@ -1,6 +1,6 @@
 # testwire-9: egress that Open vSwitch recirculates was a complete 0
 
-**Found by** the second tester of the inputs, with Open vSwitch 3.1 and its userspace datapath.
+**Found by** the second review of the inputs, with Open vSwitch 3.1 and its userspace datapath.
 
 **How it showed.** A bridge with a stateful firewall forwarded 5,000 packets in an epoch. Their egress was complete, with an upper bound of 39.
 

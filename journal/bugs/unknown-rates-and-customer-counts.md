@@ -1,6 +1,6 @@
 # Metrics gave 0 for unknown rates, and the count of customers included dropped ones
 
-**Found by** the tester of the clients and connectors, as leads without a script.
+**Found by** the review of the clients and connectors, as leads without a script.
 
 **Symptoms.** With no edge covered, the rates of the fleet and of watched keys were 0, while those of regions were absent. After a map had replaced two of five customers, `customers set` and `status` reported seven.
 
