@@ -155,6 +155,15 @@ func TestSeriesTableMarksGapsAndScalesShortSteps(t *testing.T) {
 	}
 }
 
+func TestSeriesTableStatesWhyAStepWithEverySummaryIsPartial(t *testing.T) {
+	start := time.Date(2027, 1, 8, 1, 0, 0, 0, time.UTC)
+	point := api.Point{Start: start, End: start.Add(time.Minute), Partial: true, CoveredCount: 6, ExpectedCount: 6, IsRosterUnconfirmed: true}
+	const expected = "PARTIAL: 6 of 6 summaries, roster unconfirmed\n"
+	if actual := printDocuments(t, Table, NewSeries(api.Series{Measure: traffic.Packets, Points: []api.Point{point}})); !strings.HasSuffix(actual, expected) {
+		t.Errorf("table:\n%s\nexpected it to end with %q", actual, expected)
+	}
+}
+
 func TestPartialAnswerWithoutKeysHasACSVRow(t *testing.T) {
 	const expected = "\n,,,,,customer,bytes,region fra,179937312,2027-01-08T01:52:00Z,2027-01-08T01:52:10Z,true,3999,4000,ingress,,0,0.9999999999999999,,false,,false,0\n"
 	if actual := printDocuments(t, CSV, newPartialAnswer()); !strings.HasSuffix(actual, expected) {

@@ -54,7 +54,8 @@ func NewSeries(series api.Series) *Document {
 				point.IsLoadUnknown, result.IsUnknown)
 			cells := formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(series.Measure, point.Start, point.End), point.Partial)
 			note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(point.Partial && series.IsRestricted, "PARTIAL"),
-				chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries", formatCount(point.CoveredCount), formatCount(point.ExpectedCount))),
+				chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries%s", formatCount(point.CoveredCount), formatCount(point.ExpectedCount),
+					chooseText(point.IsRosterUnconfirmed, ", roster unconfirmed"))),
 				chooseText(result.IsBelowResolution, noiseNote))
 			rows = append(rows, buildRow(point.Start.Format(time.DateTime), query.FormatNamedKey(result.Key, series.Names[result.Key]), append(cells, note)...))
 		}

@@ -37,8 +37,11 @@ func (s *server) compareWithRows(ctx context.Context, request query.Request, fir
 			rows.Coverage.Missing, rows.Coverage.UnlistedMissing = first.Coverage.Missing, first.Coverage.UnlistedMissing
 			return rows, nil
 		}
-	case first.Source == query.SourcePull && rows.ComputeCoveredShare() > 0 && rows.ComputeCoveredSeconds() > first.ComputeCoveredSeconds():
-		return rows, nil
+	case first.Source == query.SourcePull && rows.ComputeCoveredSeconds() > first.ComputeCoveredSeconds():
+		// An unconfirmed roster or an unmapped customer makes a share 0. Such rows replace only a pull whose share is 0 too.
+		if rows.ComputeCoveredShare() > 0 || first.ComputeCoveredShare() == 0 {
+			return rows, nil
+		}
 	}
 	return first, firstErr
 }

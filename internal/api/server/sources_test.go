@@ -91,6 +91,37 @@ func TestPartialPairThatAPullHasReplacedReadsNoRows(t *testing.T) {
 	}
 }
 
+// stoppedEdgeBackend answers for a range in which the only edge has rows of 6 of 10 epochs, and replies to no pull.
+type stoppedEdgeBackend struct {
+	*apitest.Backend
+	isRosterUnconfirmed bool
+}
+
+func (stoppedEdgeBackend) ChooseDefaultEpoch() traffic.Epoch { return 30 }
+
+func (b stoppedEdgeBackend) Query(_ context.Context, request query.Request) (*query.Answer, error) {
+	answer := &query.Answer{
+		Start: request.Start, End: request.End, Dimension: traffic.NamedDimension{Dimension: traffic.SrcPort}, Measure: traffic.Packets,
+		Scope: "fleet", Source: query.SourcePull, Partial: true, Coverage: query.Coverage{ExpectedEdgeEpochCount: 10, IsRosterUnconfirmed: b.isRosterUnconfirmed},
+	}
+	if request.ShouldReadRows {
+		answer.Source = query.SourceRows
+		answer.Coverage.CoveredEdgeEpochCount, answer.Coverage.EdgeEpochShare, answer.Coverage.EstimatedTrafficShare = 6, 0.6, 0.6
+	}
+	return answer, nil
+}
+
+func TestRowsReplaceAPullThatCoversLessAlsoAfterARecovery(t *testing.T) {
+	for _, isRosterUnconfirmed := range []bool{false, true} {
+		backend := stoppedEdgeBackend{apitest.NewBackend(t), isRosterUnconfirmed}
+		caller := apitest.NewCaller(t, apitest.Serve(t, server.Options{Backend: backend, AnonymousReads: true}).URL, "")
+		actual := fetchReply[query.Answer](t, caller, "/top?dimension=src_port&start=1970-01-01T00:00:10Z&end=1970-01-01T00:01:50Z")
+		if actual.Source != query.SourceRows {
+			t.Errorf("with roster_unconfirmed=%t the source is %s, expected %s", isRosterUnconfirmed, actual.Source, query.SourceRows)
+		}
+	}
+}
+
 func TestOptionalPullLeavesItsSlotToOtherQueries(t *testing.T) {
 	backend := newSmallCustomerBackend(t)
 	processorCount := runtime.GOMAXPROCS(1) // The handler then runs one large query at a time.

@@ -88,7 +88,7 @@ func (e *Engine) pullMasked(ctx context.Context, mask traffic.AddressMask, reque
 	case request.Selector.GroupsByInterface() && (request.Steps.EpochCount > 0 || len(p.Dimension.Fields()) == traffic.MaxFieldCount):
 		return nil, NewBadRequest("a pulled series, or a pull of %d fields, cannot group by interfaces or their labels; filter by one instead", traffic.MaxFieldCount)
 	case request.Steps.EpochCount > 0 && request.IsDerived():
-		return nil, NewBadRequest("a series cannot combine %s or %s with a pull; count each range instead", traffic.SrcASN, traffic.SrcCountry)
+		return nil, NewBadRequest("a series cannot combine %s or %s with a pull; select the source rows, or count each range instead", traffic.SrcASN, traffic.SrcCountry)
 	}
 	p.Pull = &pull.Query{
 		First:       e.Epoch + 1 - traffic.Epoch(p.EpochCount),
