@@ -230,11 +230,11 @@ The default tests took 119 s, and 168 s on 2 cores. All 12 mutations were detect
 
 ## Pulls, egress, joins and key lists
 
-These checks were written without reference to the features' own tests, from the promises of the brief and the documents. [fault-tests.md](../docs/internals/fault-tests.md) lists the checks.
+These checks were written without reference to the features' own tests, from the promises of the requirements and the documents. [fault-tests.md](../docs/internals/fault-tests.md) lists the checks.
 
 | Promise | Source | Check |
 | --- | --- | --- |
-| The five promises hold for each direction, and for a pulled or refined answer. | The brief, guarantees.md | The whole checker runs once for each direction, on every answer. |
+| The five promises hold for each direction, and for a pulled or refined answer. | The requirements, guarantees.md | The whole checker runs once for each direction, on every answer. |
 | A direction that was not counted never reads as 0. | direction.md | One edge counts ingress only. Released edges do too. |
 | A reply is counted once, and only for the committed summary. Any other edge is named. | pulls.md | Exact totals, the inputs' own count of samples, and a cause for `pull_mismatch` and `pull_unsupported` |
 | A pulled count replaces a pushed one, and an edge without a reply keeps its pushed count. | pulls.md, key-lists.md | The estimate lies between the sums of each edge's lower and higher count. Such an answer has no reason of a pull. |
