@@ -2,7 +2,7 @@
 
 ## Problem
 
-`test/finds` held the reproduction of every bug that a tester had found: 454 cases in 360 scripts, 21,755 lines in all, on eight harnesses. CI ran the two that showed open bugs. A case took 1 to 19 minutes, and the rest decayed unseen. Commit dc27d568 has them all.
+`test/finds` held the reproduction of every bug that a review had found: 454 cases in 360 scripts, 21,755 lines in all, on eight harnesses. CI ran the two that showed open bugs. A case took 1 to 19 minutes, and the rest decayed unseen. Commit dc27d568 has them all.
 
 ## Options
 
@@ -45,7 +45,7 @@ Some files were in no case:
 | `operator/unit_hides_failed_start`, `unit_blocks_restart_on_bad_disk` (a guest under QEMU) | `systemd_units.host_that_boots_on_an_unwritable_volume_is_missing` and `joined_edge_restarts_on_an_unwritable_volume`, in a container |
 | `operator/unit_slow_shutdown` (the same guest) | `systemd_units.shutdown_counts_the_draining_service_and_leaves`, and `TestStoppedEdgeLeavesAfterTheServicesThatCarryTraffic` for a target |
 | `inputs/bond_learning_frames`, `vlan_device_omits_tag` (a kernel with bonds and VLANs) | `TestBondAllowsForLearningFramesOfItsVLANs`, `TestMeasuresTagsOfVLANsAndTheirParents` |
-| `record/load`, `record/check`, `alerts/fault_load_check` (testers' random faults) | `TestCampaign` and `TestAlertsMatchModel` do that job. |
+| `record/load`, `record/check`, `alerts/fault_load_check` (the reviews' random faults) | `TestCampaign` and `TestAlertsMatchModel` do that job. |
 
 ## The old scripts on the current product
 
