@@ -33,6 +33,12 @@ func (a *Admin) describeToken(token catalog.APIToken) api.Token {
 // FindToken implements api.Access.
 func (a *Admin) FindToken(ctx context.Context, tokenHash []byte) (_ api.Token, exists bool, barrierErr error) {
 	_, barrierErr = a.log.ReadState(ctx)
+	// This shard may have yet to copy the token's creation.
+	if _, exists = a.store.State().Catalog.FindAPIToken(tokenHash); !exists && barrierErr == nil {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		barrierErr = a.AwaitCatalog(ctx)
+	}
 	current := a.store.State().Catalog
 	token, exists := current.FindAPIToken(tokenHash)
 	return a.describeToken(token), exists, cmp.Or(barrierErr, current.CheckCopied(a.syncer.shard))

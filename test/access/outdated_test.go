@@ -12,6 +12,18 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
+func TestShardThatLacksANewTokenRefusesAsUnavailable(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+		c.SetShardIsolated(1, true)
+		reader := c.Shards[1][0].NewClient(createToken(t, c, api.NewToken{Name: "grafana", Role: api.RoleRead}))
+		if _, err := reader.ListRegions(t.Context()); !errors.Is(err, errortype.ErrUnavailable) {
+			t.Errorf("a read with the new token gives the error %v, expected %v", err, errortype.ErrUnavailable)
+		}
+	})
+}
+
 // A client tries another coordinator only after ErrUnavailable.
 func TestShardWithoutACatalogRefusesAsUnavailable(t *testing.T) {
 	t.Parallel()
