@@ -138,3 +138,9 @@ The other 171 covered cases, on alerts, outages, rates and limits, were not read
 | Two unit tests expect `template_unconfirmed` after a gap and after a restart of the edge, where they expected a complete epoch. | As strict: the counts are unchanged. The test of a restart still ends in a complete epoch, and `TestTemplateIsUnconfirmedFromALossUntilItsRefresh` does after a gap. |
 | Four tests of gaps also expect the epochs of each reason, and two lines of a table no longer say `first cause`. | Stricter: the reason and the total are still compared, and the round trip of a reply no longer clears any field. |
 | Two `TestKnownBug` tests of NetFlow became tests of amendments | Stricter: the same loss and change of rate, with the amended epochs besides. |
+
+## A leave beside wrong clocks
+
+| Change | Strictness |
+| --- | --- |
+| For 10 s after every shard has a leave that was dated at its arrival, the fault checker lets answers name that edge | Looser for those 10 s, in which an answer that names it is partial. The catalog had ended the edge by the latest clock, an hour ahead, and corrected that two changes later, as [the manual](../docs/fleet.md) states for a removal. The checker allows a removal that whole hour. [The run](final-checks.md) had two answers in between. |

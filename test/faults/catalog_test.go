@@ -30,6 +30,8 @@ type catalogChange struct {
 	firstEpoch, lastEpoch traffic.Epoch
 	// start is when the call began, and copiedAt when every shard was known to have the change.
 	start, copiedAt time.Time
+	// correctionDelay is how long after its copy the change may still have the date of a clock that is ahead.
+	correctionDelay time.Duration
 }
 
 // regionMove states that region was on another shard in the epochs [firstEpoch, endEpoch).
@@ -45,7 +47,7 @@ func listValues(initial string, changes []catalogChange, epoch traffic.Epoch, st
 	for _, change := range changes {
 		switch {
 		case epoch < change.firstEpoch || end.Before(change.start):
-		case epoch >= change.lastEpoch && isBefore(change.copiedAt, start):
+		case epoch >= change.lastEpoch && isBefore(change.copiedAt, start.Add(-change.correctionDelay)):
 			values = append(values[:0], change.value)
 		default:
 			values = append(values, change.value)

@@ -182,7 +182,8 @@ func (i *injector) leaveCluster(host *process, joined *joinedEdge, credentialPat
 	if remaining, _ := filepath.Glob(filepath.Join(filepath.Dir(credentialPath), "*.yaml")); len(remaining) == 0 {
 		i.record.addFault("leave")
 		if i.hasReportedClockOffset(edgeIndex, traffic.EpochAt(end)) || i.record.overlapsTwoClockSkew(end, exitedAt) {
-			end = exitedAt // A coordinator dates such a leave at its arrival.
+			// A coordinator dates such a leave at its arrival by the latest clock, and the first shard then corrects that.
+			end, change.correctionDelay = exitedAt, settlingDuration
 		}
 		change.lastEpoch = traffic.EpochAt(end.Add(time.Second)) + 1
 	} else {
