@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, every option with its numbers, and what failed. Entries describe the code as it was when they were written. [`bugs/`](bugs/) has one file for each bug.
+Each file records one design decision: the problem, every option with its numbers, and what failed. Entries describe the code as it was when they were written. [`bugs/`](bugs/) has one file for each bug. The scripts that those name no longer exist, and [a table](process-tests.md#the-cases) gives their Go tests.
 
 ## Sampling and summaries
 
@@ -76,6 +76,7 @@ Each file records one design decision: the problem, every option with its number
 - [Scheduled backups](scheduled-backups.md)
 - [How fast the leader is replaced](replica-failover.md)
 - [A slow leader hands over](slow-leader.md)
+- [What a new leader does first](new-leader-work.md)
 - [Elections under congestion, and an idle group](election-timeout.md)
 - [The restart rule](restart-rule.md)
 - [Linearizable reads within 20 ms](read-barrier.md)
@@ -115,8 +116,10 @@ Each file records one design decision: the problem, every option with its number
 - [Granting backfill by epoch](backfill-by-epoch.md)
 - [Regional bills by the day](billing-days.md)
 - [Where the time goes in `global`](where-the-time-goes.md)
+- [Edges and coordinators on separate machines](separate-machines.md)
 - [The direct path at half the cost](direct-path.md)
 - [Decoding a live summary once](decode-once.md)
+- [The peak memory of a shard's members](leader-memory.md)
 - [Connections without a goroutine](idle-connections.md)
 - [The relay's process: channels, routes and batches](relay-process.md)
 - [What is left of the bytes, the CPU and the delay with relays](relay-costs.md)
@@ -136,6 +139,7 @@ Each file records one design decision: the problem, every option with its number
 - [The default source of a filtered query](default-source.md)
 - [Ranking equal keys across shards](ranking-ties.md)
 - [Query speed](query-speed.md)
+- [Scans of sample rows](row-scans.md)
 - [Changes and percentiles](changes-and-percentiles.md)
 - [The estimate of a percentile](percentile-estimate.md)
 - [API limits and client failover](api-limits.md)
@@ -172,6 +176,7 @@ Each file records one design decision: the problem, every option with its number
 - [Generating 1.3 G packets an epoch, with exact counts](workload.md)
 - [A model test of every read](model-test.md)
 - [One harness in virtual time, and recovery as independent steps](test-harness.md)
+- [One harness for the tests on real processes](process-tests.md)
 - [Checking the promises under faults](fault-checks.md)
 - [A check of the tests that changed with their code](test-changes.md)
 - [The checks after the last fix](final-checks.md)
