@@ -85,7 +85,22 @@ A change reaches back at most an hour, the lifetime of an announcement. Without 
 | A new options template has a sampler's new rate | Later epochs were missing, and earlier ones complete. | They are amended. |
 | 300 or 3,000 amended edges in another layer | `coverage.Decide` took 41 or 460 µs for one edge, in each region and step. | 2 to 3 µs, as without any. These are single runs on a loaded machine. |
 
-The mark arrived through a relay, across a leader change, after a rolling upgrade from 94e35a2e, and 5 s after shard 0 had returned. Until then the epoch is unmarked, although the edge's own shard has seen the call. Storing it there would narrow that limit, and not end it, since the edge can be cut off too.
+The mark arrived through a relay, across a leader change, after a rolling upgrade from 94e35a2e, and 5 s after shard 0 had returned. Until then the epoch was unmarked, although the edge's own shard had seen the call.
+
+### Amendments while shard 0 is unreachable
+
+That last case was first added to the fault model. This was a mistake: the shard had the evidence, and answered as complete. `TestAmendmentIsAnsweredWithoutTheFirstShard` showed it for epochs, pulls, history, rows, the fleet view, the export and a series. Only the chosen option was built.
+
+| Option | Result |
+| --- | --- |
+| Mark every answer of a layer of flows while shard 0 is unreachable | Every such outage would make all their past partial, also for healthy exporters. |
+| Keep the amendment in the memory of the coordinator that was called | Its followers lack it, and a restart loses it if the edge has stopped. |
+| Store amendments only on the edge's shard | A move leaves the earlier epochs on another shard, which would never learn of them. |
+| **A pending amendment in the shard's store, as for a join** | Chosen. The edge's call ends with one command on its own shard. The leader forwards it, and the change of the catalog deletes it. |
+
+A shard's reply has the pending spans of the query's epochs, so a router with an older catalog sees them. If the shard's catalog is newer than the caller's, it has that catalog's spans too. A router asks again only once, so a span that became a change during the second attempt would otherwise be in neither. The fleet view and the export of rows now get their marks from the shard that has the epoch. That also ends the export's second listing of a gap after a move.
+
+The cost is one further command for each amendment, on the edge's shard. Two limits remain: an edge that reaches no coordinator cannot tell anyone, and the shard that a region has left learns of an amendment only through the catalog.
 
 A quiet domain on a lossy link still changes the catalog, at most 2,880 times a day for each edge. Compaction deletes those changes as it does joins.
 

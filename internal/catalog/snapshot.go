@@ -17,7 +17,7 @@ func (c *Catalog) Snapshot(epoch traffic.Epoch) Change {
 		FeatureVersion:   c.featureVersion,
 		AlertRules:       c.alertRules,
 		AddedRelays:      c.relays,
-		Amendments:       c.amendments.prune(epoch),
+		Amendments:       c.amendments.Prune(epoch),
 		Labels:           c.listSnapshotLabels(),
 		APITokens:        c.ListAPITokens(),
 		NextEdgeID:       c.nextEdgeID,
@@ -53,7 +53,7 @@ func (c *Catalog) Prune(horizon traffic.Epoch) {
 	c.lostJoins = slices.DeleteFunc(slices.Clone(c.lostJoins), func(lost LostJoins) bool { return lost.EndEpoch <= horizon })
 	c.replacedMaps = slices.DeleteFunc(slices.Clone(c.replacedMaps), func(replaced ReplacedMap) bool { return replaced.EndEpoch <= horizon })
 	c.recoveries = c.recoveries.prune(horizon)
-	c.amendments = c.amendments.prune(horizon)
+	c.amendments = c.amendments.Prune(horizon)
 	c.contracts = c.contracts.prune(horizon)
 	c.schemas = c.schemas.prune(horizon)
 }

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -49,6 +50,22 @@ func (s EpochSpans) Prune(horizon Epoch) EpochSpans {
 	return s[index:]
 }
 
+// Clip returns its epochs that are within period.
+func (s EpochSpans) Clip(period EpochSpan) (clipped EpochSpans) {
+	for _, span := range s.Prune(period.First) {
+		if span.First >= period.End {
+			break
+		}
+		clipped = append(clipped, EpochSpan{First: max(span.First, period.First), End: min(span.End, period.End)})
+	}
+	return clipped
+}
+
+// DeleteContained returns the spans that have an epoch outside other.
+func (s EpochSpans) DeleteContained(other EpochSpans) EpochSpans {
+	return slices.DeleteFunc(slices.Clone(s), func(span EpochSpan) bool { return other.CountEpochs(span) == int(span.End-span.First) })
+}
+
 // CountEpochs returns the number of its epochs that are within period.
 func (s EpochSpans) CountEpochs(period EpochSpan) (epochCount int) {
 	for _, span := range s.Prune(period.First) {
@@ -58,4 +75,43 @@ func (s EpochSpans) CountEpochs(period EpochSpan) (epochCount int) {
 		epochCount += int(min(span.End, period.End) - max(span.First, period.First))
 	}
 	return epochCount
+}
+
+// EdgeSpans has a set of epochs for each of some edges. No method modifies it.
+type EdgeSpans map[EdgeID]EpochSpans
+
+// Add returns the union with added.
+func (e EdgeSpans) Add(added EdgeSpans) EdgeSpans {
+	if len(added) == 0 {
+		return e
+	}
+	union := EdgeSpans{}
+	maps.Copy(union, e)
+	for id, spans := range added {
+		union[id] = union[id].Add(spans...)
+	}
+	return union
+}
+
+// Prune returns the spans that end after horizon, or nil if there is none.
+func (e EdgeSpans) Prune(horizon Epoch) EdgeSpans {
+	return e.mapSpans(func(spans EpochSpans) EpochSpans { return spans.Prune(horizon) })
+}
+
+// Clip returns the epochs that are within period, or nil if there is none.
+func (e EdgeSpans) Clip(period EpochSpan) EdgeSpans {
+	return e.mapSpans(func(spans EpochSpans) EpochSpans { return spans.Clip(period) })
+}
+
+// mapSpans omits each edge for which convert returns no span.
+func (e EdgeSpans) mapSpans(convert func(EpochSpans) EpochSpans) (converted EdgeSpans) {
+	for id, spans := range e {
+		if spans = convert(spans); len(spans) > 0 {
+			if converted == nil {
+				converted = EdgeSpans{}
+			}
+			converted[id] = spans
+		}
+	}
+	return converted
 }

@@ -670,9 +670,11 @@ type ShardReply struct {
 	// row_tuples has aggregate.Row.Tuple of the rows that have one, by the row's index.
 	RowTuples    map[uint32]*Tuple `protobuf:"bytes,30,rep,name=row_tuples,json=rowTuples,proto3" json:"row_tuples,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	UnknownHosts []*UnknownHost    `protobuf:"bytes,70,rep,name=unknown_hosts,json=unknownHosts,proto3" json:"unknown_hosts,omitempty"`
-	CutOff       float64           `protobuf:"fixed64,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	RowGroups    []string          `protobuf:"bytes,160,rep,name=row_groups,json=rowGroups,proto3" json:"row_groups,omitempty"`
-	RowTier      uint32            `protobuf:"varint,140,opt,name=row_tier,json=rowTier,proto3" json:"row_tier,omitempty"`
+	// The spans of each edge ascend. Release 94e35a2e sends none.
+	Amendments []*AmendedSpan `protobuf:"bytes,71,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	CutOff     float64        `protobuf:"fixed64,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	RowGroups  []string       `protobuf:"bytes,160,rep,name=row_groups,json=rowGroups,proto3" json:"row_groups,omitempty"`
+	RowTier    uint32         `protobuf:"varint,140,opt,name=row_tier,json=rowTier,proto3" json:"row_tier,omitempty"`
 	// Release 94e35a2e sends none.
 	PacketTotal float64 `protobuf:"fixed64,142,opt,name=packet_total,json=packetTotal,proto3" json:"packet_total,omitempty"`
 	// These are query.Omission.
@@ -874,6 +876,13 @@ func (x *ShardReply) GetRowTuples() map[uint32]*Tuple {
 func (x *ShardReply) GetUnknownHosts() []*UnknownHost {
 	if x != nil {
 		return x.UnknownHosts
+	}
+	return nil
+}
+
+func (x *ShardReply) GetAmendments() []*AmendedSpan {
+	if x != nil {
+		return x.Amendments
 	}
 	return nil
 }
@@ -1086,6 +1095,67 @@ func (x *UnknownHost) GetLastEpoch() int64 {
 	return 0
 }
 
+// AmendedSpan is one span of coverage.Confirmation.Amendments.
+type AmendedSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edge          uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	FirstEpoch    int64                  `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	EndEpoch      int64                  `protobuf:"varint,3,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AmendedSpan) Reset() {
+	*x = AmendedSpan{}
+	mi := &file_querypb_query_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendedSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendedSpan) ProtoMessage() {}
+
+func (x *AmendedSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_querypb_query_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendedSpan.ProtoReflect.Descriptor instead.
+func (*AmendedSpan) Descriptor() ([]byte, []int) {
+	return file_querypb_query_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AmendedSpan) GetEdge() uint32 {
+	if x != nil {
+		return x.Edge
+	}
+	return 0
+}
+
+func (x *AmendedSpan) GetFirstEpoch() int64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *AmendedSpan) GetEndEpoch() int64 {
+	if x != nil {
+		return x.EndEpoch
+	}
+	return 0
+}
+
 // Tuple is a traffic.Tuple, with one element in each list for each of its values.
 type Tuple struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1098,7 +1168,7 @@ type Tuple struct {
 
 func (x *Tuple) Reset() {
 	*x = Tuple{}
-	mi := &file_querypb_query_proto_msgTypes[9]
+	mi := &file_querypb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1180,7 @@ func (x *Tuple) String() string {
 func (*Tuple) ProtoMessage() {}
 
 func (x *Tuple) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[9]
+	mi := &file_querypb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1193,7 @@ func (x *Tuple) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tuple.ProtoReflect.Descriptor instead.
 func (*Tuple) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{9}
+	return file_querypb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tuple) GetHigh() []uint64 {
@@ -1164,7 +1234,7 @@ type GapRun struct {
 
 func (x *GapRun) Reset() {
 	*x = GapRun{}
-	mi := &file_querypb_query_proto_msgTypes[10]
+	mi := &file_querypb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1246,7 @@ func (x *GapRun) String() string {
 func (*GapRun) ProtoMessage() {}
 
 func (x *GapRun) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[10]
+	mi := &file_querypb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1259,7 @@ func (x *GapRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRun.ProtoReflect.Descriptor instead.
 func (*GapRun) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{10}
+	return file_querypb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GapRun) GetEdges() []string {
@@ -1275,7 +1345,7 @@ type ScopeRun struct {
 
 func (x *ScopeRun) Reset() {
 	*x = ScopeRun{}
-	mi := &file_querypb_query_proto_msgTypes[11]
+	mi := &file_querypb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1357,7 @@ func (x *ScopeRun) String() string {
 func (*ScopeRun) ProtoMessage() {}
 
 func (x *ScopeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_querypb_query_proto_msgTypes[11]
+	mi := &file_querypb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1370,7 @@ func (x *ScopeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeRun.ProtoReflect.Descriptor instead.
 func (*ScopeRun) Descriptor() ([]byte, []int) {
-	return file_querypb_query_proto_rawDescGZIP(), []int{11}
+	return file_querypb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScopeRun) GetRowCount() uint32 {
@@ -1505,7 +1575,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xd7\f\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\x98\r\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
 	"\ris_mismatched\x18\x01 \x01(\bR\fisMismatched\x12\x1d\n" +
@@ -1536,7 +1606,10 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\aregions\x18\x0f \x03(\v2+.sketchmon.query.v1.ShardReply.RegionsEntryR\aregions\x12L\n" +
 	"\n" +
 	"row_tuples\x18\x1e \x03(\v2-.sketchmon.query.v1.ShardReply.RowTuplesEntryR\trowTuples\x12D\n" +
-	"\runknown_hosts\x18F \x03(\v2\x1f.sketchmon.query.v1.UnknownHostR\funknownHosts\x12\x17\n" +
+	"\runknown_hosts\x18F \x03(\v2\x1f.sketchmon.query.v1.UnknownHostR\funknownHosts\x12?\n" +
+	"\n" +
+	"amendments\x18G \x03(\v2\x1f.sketchmon.query.v1.AmendedSpanR\n" +
+	"amendments\x12\x17\n" +
 	"\acut_off\x18Z \x01(\x01R\x06cutOff\x12\x1e\n" +
 	"\n" +
 	"row_groups\x18\xa0\x01 \x03(\tR\trowGroups\x12\x1a\n" +
@@ -1568,7 +1641,12 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\x03 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x03R\tlastEpoch\"F\n" +
+	"last_epoch\x18\x04 \x01(\x03R\tlastEpoch\"_\n" +
+	"\vAmendedSpan\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1f\n" +
+	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
+	"firstEpoch\x12\x1b\n" +
+	"\tend_epoch\x18\x03 \x01(\x03R\bendEpoch\"F\n" +
 	"\x05Tuple\x12\x12\n" +
 	"\x04high\x18\x01 \x03(\x04R\x04high\x12\x10\n" +
 	"\x03low\x18\x02 \x03(\x04R\x03low\x12\x17\n" +
@@ -1617,7 +1695,7 @@ func file_querypb_query_proto_rawDescGZIP() []byte {
 	return file_querypb_query_proto_rawDescData
 }
 
-var file_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_querypb_query_proto_goTypes = []any{
 	(*ShardRequest)(nil),  // 0: sketchmon.query.v1.ShardRequest
 	(*RowQuery)(nil),      // 1: sketchmon.query.v1.RowQuery
@@ -1628,35 +1706,37 @@ var file_querypb_query_proto_goTypes = []any{
 	(*ShardReply)(nil),    // 6: sketchmon.query.v1.ShardReply
 	(*GapCount)(nil),      // 7: sketchmon.query.v1.GapCount
 	(*UnknownHost)(nil),   // 8: sketchmon.query.v1.UnknownHost
-	(*Tuple)(nil),         // 9: sketchmon.query.v1.Tuple
-	(*GapRun)(nil),        // 10: sketchmon.query.v1.GapRun
-	(*ScopeRun)(nil),      // 11: sketchmon.query.v1.ScopeRun
-	nil,                   // 12: sketchmon.query.v1.ShardReply.RegionsEntry
-	nil,                   // 13: sketchmon.query.v1.ShardReply.RowTuplesEntry
-	(*PullCondition)(nil), // 14: sketchmon.query.v1.PullCondition
+	(*AmendedSpan)(nil),   // 9: sketchmon.query.v1.AmendedSpan
+	(*Tuple)(nil),         // 10: sketchmon.query.v1.Tuple
+	(*GapRun)(nil),        // 11: sketchmon.query.v1.GapRun
+	(*ScopeRun)(nil),      // 12: sketchmon.query.v1.ScopeRun
+	nil,                   // 13: sketchmon.query.v1.ShardReply.RegionsEntry
+	nil,                   // 14: sketchmon.query.v1.ShardReply.RowTuplesEntry
+	(*PullCondition)(nil), // 15: sketchmon.query.v1.PullCondition
 }
 var file_querypb_query_proto_depIdxs = []int32{
 	5,  // 0: sketchmon.query.v1.ShardRequest.selection:type_name -> sketchmon.query.v1.Selection
 	3,  // 1: sketchmon.query.v1.ShardRequest.derivation:type_name -> sketchmon.query.v1.Derivation
 	2,  // 2: sketchmon.query.v1.ShardRequest.subset:type_name -> sketchmon.query.v1.Subset
 	1,  // 3: sketchmon.query.v1.ShardRequest.rows:type_name -> sketchmon.query.v1.RowQuery
-	14, // 4: sketchmon.query.v1.RowQuery.conditions:type_name -> sketchmon.query.v1.PullCondition
+	15, // 4: sketchmon.query.v1.RowQuery.conditions:type_name -> sketchmon.query.v1.PullCondition
 	4,  // 5: sketchmon.query.v1.Derivation.conditions:type_name -> sketchmon.query.v1.Condition
-	10, // 6: sketchmon.query.v1.ShardReply.missing:type_name -> sketchmon.query.v1.GapRun
-	10, // 7: sketchmon.query.v1.ShardReply.degraded:type_name -> sketchmon.query.v1.GapRun
-	11, // 8: sketchmon.query.v1.ShardReply.row_scopes:type_name -> sketchmon.query.v1.ScopeRun
-	12, // 9: sketchmon.query.v1.ShardReply.regions:type_name -> sketchmon.query.v1.ShardReply.RegionsEntry
-	13, // 10: sketchmon.query.v1.ShardReply.row_tuples:type_name -> sketchmon.query.v1.ShardReply.RowTuplesEntry
+	11, // 6: sketchmon.query.v1.ShardReply.missing:type_name -> sketchmon.query.v1.GapRun
+	11, // 7: sketchmon.query.v1.ShardReply.degraded:type_name -> sketchmon.query.v1.GapRun
+	12, // 8: sketchmon.query.v1.ShardReply.row_scopes:type_name -> sketchmon.query.v1.ScopeRun
+	13, // 9: sketchmon.query.v1.ShardReply.regions:type_name -> sketchmon.query.v1.ShardReply.RegionsEntry
+	14, // 10: sketchmon.query.v1.ShardReply.row_tuples:type_name -> sketchmon.query.v1.ShardReply.RowTuplesEntry
 	8,  // 11: sketchmon.query.v1.ShardReply.unknown_hosts:type_name -> sketchmon.query.v1.UnknownHost
-	7,  // 12: sketchmon.query.v1.ShardReply.unlisted_missing:type_name -> sketchmon.query.v1.GapCount
-	7,  // 13: sketchmon.query.v1.ShardReply.unlisted_degraded:type_name -> sketchmon.query.v1.GapCount
-	6,  // 14: sketchmon.query.v1.ShardReply.RegionsEntry.value:type_name -> sketchmon.query.v1.ShardReply
-	9,  // 15: sketchmon.query.v1.ShardReply.RowTuplesEntry.value:type_name -> sketchmon.query.v1.Tuple
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 12: sketchmon.query.v1.ShardReply.amendments:type_name -> sketchmon.query.v1.AmendedSpan
+	7,  // 13: sketchmon.query.v1.ShardReply.unlisted_missing:type_name -> sketchmon.query.v1.GapCount
+	7,  // 14: sketchmon.query.v1.ShardReply.unlisted_degraded:type_name -> sketchmon.query.v1.GapCount
+	6,  // 15: sketchmon.query.v1.ShardReply.RegionsEntry.value:type_name -> sketchmon.query.v1.ShardReply
+	10, // 16: sketchmon.query.v1.ShardReply.RowTuplesEntry.value:type_name -> sketchmon.query.v1.Tuple
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_querypb_query_proto_init() }
@@ -1671,7 +1751,7 @@ func file_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_querypb_query_proto_rawDesc), len(file_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

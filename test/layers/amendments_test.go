@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/api/sampleexport"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -28,6 +31,55 @@ func (a *amender) ListAmendments() traffic.EpochSpans {
 	return nil
 }
 
+func formatFlowRange(start, end time.Time) url.Values {
+	return url.Values{"layer": {string(flows)}, "start": {start.Format(time.RFC3339)}, "end": {end.Format(time.RFC3339)}}
+}
+
+func (f *flowFleet) exportCoverage(reader *client.Client, start, end time.Time) *api.SampleCoverage {
+	f.t.Helper()
+	var exported bytes.Buffer
+	testkit.RequireNoError(f.t, reader.ExportSamples(f.t.Context(), formatFlowRange(start, end), &exported))
+	coverage, _, err := sampleexport.ReadCoverage(bytes.NewReader(exported.Bytes()), int64(exported.Len()))
+	testkit.RequireNoError(f.t, err)
+	return coverage
+}
+
+// assertAnswers reads epoch, and the minute that it starts, from every source.
+func (f *flowFleet) assertAnswers(reader *client.Client, epoch traffic.Epoch, isAmended bool) {
+	t := f.t
+	t.Helper()
+	start, end := epoch.Start(), epoch.Start().Add(time.Minute)
+	for name, request := range map[string]query.Request{
+		"epoch":   {Dimension: traffic.DstPort, Epoch: &epoch},
+		"pull":    {Dimension: traffic.SrcPort, Epoch: &epoch},
+		"history": {Dimension: traffic.DstPort, Start: start, End: end},
+		"region":  {Dimension: traffic.DstPort, Start: start, End: end, Region: "fra-core"},
+		"edge":    {Dimension: traffic.DstPort, Epoch: &epoch, Edge: "router"},
+		"rows":    {Dimension: traffic.SrcPort, Start: start, End: end, ShouldReadRows: true},
+	} {
+		request.Layer = flows
+		answer, err := reader.Query(t.Context(), request)
+		testkit.RequireNoError(t, err)
+		gaps := answer.Coverage.Degraded
+		if answer.Partial != isAmended || len(answer.Results) == 0 || isAmended && (len(gaps) != 1 || gaps[0].Edge != "router" || gaps[0].Reason != traffic.ReasonLateEvidence) {
+			t.Errorf("the answer of the %s has the coverage %+v, expected late_evidence: %t", name, answer.Coverage, isAmended)
+		}
+	}
+	view, err := reader.Fleet(t.Context(), url.Values{"layer": {string(flows)}, "epoch": {fmt.Sprint(epoch)}, "region": {"fra-core"}})
+	if err != nil || view.Timeline[len(view.Timeline)-1].Partial != isAmended || (view.Edges[0].Reason == traffic.ReasonLateEvidence) != isAmended {
+		t.Errorf("the fleet's view is %+v, %v; expected late_evidence: %t", view, err, isAmended)
+	}
+	if coverage := f.exportCoverage(reader, start, end); coverage.Partial != isAmended {
+		t.Errorf("the export of rows has the coverage %+v, expected it to be partial: %t", coverage, isAmended)
+	}
+	parameters := formatFlowRange(start, end)
+	parameters.Set("dimension", "dst_port")
+	parameters.Set("key", "443")
+	if series, err := reader.Series(t.Context(), parameters); err != nil || series.Partial != isAmended {
+		t.Errorf("the series is %+v, %v; expected it to be partial: %t", series, err, isAmended)
+	}
+}
+
 func TestAmendedEpochsBecomePartial(t *testing.T) {
 	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
 		epoch := traffic.EpochAt(time.Now().Truncate(time.Minute).Add(2 * time.Minute))
@@ -35,37 +87,7 @@ func TestAmendedEpochsBecomePartial(t *testing.T) {
 		start, end := epoch.Start(), epoch.Start().Add(time.Minute)
 		assertAnswers := func(isAmended bool) {
 			t.Helper()
-			for name, request := range map[string]query.Request{
-				"epoch":   {Dimension: traffic.DstPort, Epoch: &epoch},
-				"pull":    {Dimension: traffic.SrcPort, Epoch: &epoch},
-				"history": {Dimension: traffic.DstPort, Start: start, End: end},
-				"region":  {Dimension: traffic.DstPort, Start: start, End: end, Region: "fra-core"},
-				"edge":    {Dimension: traffic.DstPort, Epoch: &epoch, Edge: "router"},
-				"rows":    {Dimension: traffic.SrcPort, Start: start, End: end, ShouldReadRows: true},
-			} {
-				request.Layer = flows
-				answer := f.query(request)
-				gaps := answer.Coverage.Degraded
-				if answer.Partial != isAmended || len(answer.Results) == 0 || isAmended && (len(gaps) != 1 || gaps[0].Edge != "router" || gaps[0].Reason != traffic.ReasonLateEvidence) {
-					t.Errorf("the answer of the %s has the coverage %+v, expected late_evidence: %t", name, answer.Coverage, isAmended)
-				}
-			}
-			view, err := f.Admin().Fleet(t.Context(), url.Values{"layer": {string(flows)}, "epoch": {fmt.Sprint(epoch)}, "region": {"fra-core"}})
-			if err != nil || view.Timeline[len(view.Timeline)-1].Partial != isAmended || (view.Edges[0].Reason == traffic.ReasonLateEvidence) != isAmended {
-				t.Errorf("the fleet's view is %+v, %v; expected late_evidence: %t", view, err, isAmended)
-			}
-			parameters := url.Values{"layer": {string(flows)}, "start": {start.Format(time.RFC3339)}, "end": {end.Format(time.RFC3339)}}
-			var exported bytes.Buffer
-			testkit.RequireNoError(t, f.Admin().ExportSamples(t.Context(), parameters, &exported))
-			coverage, _, err := sampleexport.ReadCoverage(bytes.NewReader(exported.Bytes()), int64(exported.Len()))
-			if err != nil || coverage.Partial != isAmended {
-				t.Errorf("the export of rows has the coverage %+v, %v; expected it to be partial: %t", coverage, err, isAmended)
-			}
-			parameters.Set("dimension", "dst_port")
-			parameters.Set("key", "443")
-			if series, err := f.Admin().Series(t.Context(), parameters); err != nil || series.Partial != isAmended {
-				t.Errorf("the series is %+v, %v; expected it to be partial: %t", series, err, isAmended)
-			}
+			f.assertAnswers(f.Admin(), epoch, isAmended)
 			for name, request := range map[string]query.Request{
 				"an earlier range": {Layer: flows, Start: start.Add(-time.Minute), End: start},
 				"a later epoch":    {Layer: flows, Epoch: new(epoch + 2)},
@@ -81,6 +103,51 @@ func TestAmendedEpochsBecomePartial(t *testing.T) {
 		f.amender.spans.Store(&traffic.EpochSpans{{First: epoch, End: epoch + 2}})
 		time.Sleep(3 * time.Second)
 		assertAnswers(true)
+	})
+}
+
+// Shard 1 has the router, and shard 2 has only the catalog.
+func TestAmendmentIsAnsweredWithoutTheFirstShard(t *testing.T) {
+	runFlowFleetWithOptions(t, testcluster.Options{MemberCount: 3}, func(t *testing.T, f *flowFleet) {
+		f.AddShard()
+		epoch := traffic.EpochAt(time.Now().Truncate(time.Minute).Add(time.Minute))
+		time.Sleep(3 * time.Minute)
+		f.StopShard(0)
+		assertEveryNode := func(isAmended bool) {
+			t.Helper()
+			for _, node := range f.ListNodes() {
+				if node.IsRunning() {
+					f.assertAnswers(node.Client, epoch, isAmended)
+				}
+			}
+		}
+		assertEveryNode(false)
+		f.amender.spans.Store(&traffic.EpochSpans{{First: epoch, End: epoch + 2}})
+		time.Sleep(3 * time.Second)
+		assertEveryNode(true)
+
+		// From here on the edge cannot repeat its amendment.
+		f.amender.spans.Store(nil)
+		for _, node := range f.Shards[1] {
+			node.Stop()
+			time.Sleep(20 * time.Second)
+			assertEveryNode(true)
+			node.Start()
+			time.Sleep(10 * time.Second)
+		}
+		f.CutShardPower(1)
+		f.StartShard(1)
+		time.Sleep(time.Minute)
+		assertEveryNode(true)
+
+		f.StartShard(0)
+		time.Sleep(time.Minute)
+		assertEveryNode(true)
+		log, err := f.ReadShardLog(0)
+		testkit.RequireNoError(t, err)
+		if !slices.ContainsFunc(log, func(entry testcluster.LogEntry) bool { return len(entry.Amendments) > 0 }) {
+			t.Error("the first shard's catalog has no amendment, expected the pending one of shard 1")
+		}
 	})
 }
 
@@ -102,30 +169,103 @@ func (f *flowFleet) assertAmended(epoch traffic.Epoch) {
 	}
 }
 
-// The amended epoch precedes the backups, so the recovery does not mark it.
-func TestAmendmentOutlastsARestore(t *testing.T) {
-	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
-		epoch := traffic.EpochAt(time.Now())
-		time.Sleep(2 * time.Minute)
-		var backups []testcluster.Backup
-		for _, nodes := range f.Shards {
-			backup, err := nodes[0].TakeBackup()
-			testkit.RequireNoError(t, err)
-			backups = append(backups, backup)
-		}
-		f.amendEpoch(epoch)
-		f.assertAmended(epoch)
-		for _, backup := range backups {
-			testkit.RequireNoError(t, f.RestoreShard(backup))
-		}
-		for shard := range f.Shards {
-			f.StartShard(shard)
-		}
-		testkit.WaitUntil(t, func() error { return f.Activate(len(f.Shards)) })
-		time.Sleep(30 * time.Second)
-		_, err := f.Admin().ConfirmRosterWithOptions(t.Context(), api.ConfirmationOptions{})
+func (f *flowFleet) assertUnmarked(reader *client.Client, epoch traffic.Epoch) {
+	f.t.Helper()
+	answer, err := reader.Query(f.t.Context(), query.Request{Layer: flows, Dimension: traffic.DstPort, Epoch: &epoch})
+	if err != nil || answer.Partial {
+		f.t.Errorf("epoch %d has the answer %+v, %v; expected a complete one", epoch, answer, err)
+	}
+}
+
+// restoreBeforeAmendment amends an epoch, calls prepare, and restores backups that have the epoch and lack its amendment.
+// The epoch precedes the backups, so the recovery does not mark it.
+func (f *flowFleet) restoreBeforeAmendment(prepare func()) traffic.Epoch {
+	t, epoch := f.t, traffic.EpochAt(time.Now())
+	time.Sleep(2 * time.Minute)
+	var backups []testcluster.Backup
+	for _, nodes := range f.Shards {
+		backup, err := nodes[0].TakeBackup()
 		testkit.RequireNoError(t, err)
+		backups = append(backups, backup)
+	}
+	f.amendEpoch(epoch)
+	f.assertAmended(epoch)
+	prepare()
+	for _, backup := range backups {
+		testkit.RequireNoError(t, f.RestoreShard(backup))
+	}
+	for shard := range f.Shards {
+		f.StartShard(shard)
+	}
+	testkit.WaitUntil(t, func() error { return f.Activate(len(f.Shards)) })
+	time.Sleep(30 * time.Second)
+	_, err := f.Admin().ConfirmRosterWithOptions(t.Context(), api.ConfirmationOptions{})
+	testkit.RequireNoError(t, err)
+	return epoch
+}
+
+func TestAmendmentOutlastsARestore(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) { f.assertAmended(f.restoreBeforeAmendment(func() {})) })
+}
+
+func TestKnownBugRestoreLosesTheAmendmentsOfAnEdgeThatIsGone(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		f.assertUnmarked(f.Admin(), f.restoreBeforeAmendment(f.hosts["router"].Stop))
+	})
+}
+
+// moveRouter moves the router's region to a new shard, and returns the start of a minute from before the move.
+func (f *flowFleet) moveRouter() time.Time {
+	f.AddLayerShard(catalog.Layer{Name: flows, MaxDelay: flowDelay})
+	start := time.Now().Truncate(time.Minute).Add(time.Minute)
+	time.Sleep(3 * time.Minute)
+	_, err := f.Admin().MoveRegions(f.t.Context(), []string{"fra-core"}, 2)
+	testkit.RequireNoError(f.t, err)
+	time.Sleep(6 * time.Minute)
+	return start
+}
+
+func TestAmendmentAcrossAMoveIsListedOnce(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		start := f.moveRouter()
+		end := start.Add(5 * time.Minute)
+		f.amender.spans.Store(&traffic.EpochSpans{{First: traffic.EpochAt(start), End: traffic.EpochAt(end)}})
+		time.Sleep(3 * time.Second)
+		f.assertAnswers(f.Admin(), traffic.EpochAt(start), true)
+		if gaps := f.exportCoverage(f.Admin(), start, end).Gaps; len(gaps) != 1 || !gaps[0].Start.Equal(start) || !gaps[0].End.Equal(end) {
+			t.Errorf("the export has the gaps %+v, expected one from %v to %v", gaps, start, end)
+		}
+	})
+}
+
+func TestLimitAmendmentFromBeforeAMoveWaitsForTheFirstShard(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		epoch := traffic.EpochAt(f.moveRouter())
+		f.StopShard(0)
+		f.amender.spans.Store(&traffic.EpochSpans{{First: epoch, End: epoch + 1}})
+		time.Sleep(time.Minute)
+		f.assertUnmarked(f.Shards[1][0].Client, epoch)
+		f.StartShard(0)
+		time.Sleep(time.Minute)
 		f.assertAmended(epoch)
+	})
+}
+
+// The last span is the closest to another, and the epoch between them has no evidence against it.
+func TestLimitSpansBeyondTheMaximumMarkTheEpochsBetweenTwo(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		epoch := traffic.EpochAt(time.Now())
+		time.Sleep(time.Minute)
+		var spans traffic.EpochSpans
+		for index := range traffic.Epoch(traffic.MaxSpanCount) {
+			spans = spans.Add(traffic.EpochSpan{First: epoch - 3*index, End: epoch - 3*index + 1})
+		}
+		f.amender.spans.Store(&spans)
+		time.Sleep(time.Minute)
+		f.assertUnmarked(f.Admin(), epoch+1)
+		f.amender.spans.Store(&traffic.EpochSpans{{First: epoch + 2, End: epoch + 3}})
+		time.Sleep(time.Minute)
+		f.assertAmended(epoch + 1)
 	})
 }
 

@@ -44,9 +44,13 @@ func (f *flowFleet) setWirePackets(count func(traffic.Epoch) uint64) {
 }
 
 func runFlowFleet(t *testing.T, test func(*testing.T, *flowFleet)) {
+	runFlowFleetWithOptions(t, testcluster.Options{}, test)
+}
+
+func runFlowFleetWithOptions(t *testing.T, options testcluster.Options, test func(*testing.T, *flowFleet)) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
-		f := &flowFleet{fleet: &fleet{testcluster.Start(t, testcluster.Options{}), t, map[string]*testcluster.Host{}}}
+		f := &flowFleet{fleet: &fleet{testcluster.Start(t, options), t, map[string]*testcluster.Host{}}}
 		f.setWirePackets(func(traffic.Epoch) uint64 { return 10_000 })
 		f.AddLayerShard(catalog.Layer{Name: flows, MaxDelay: flowDelay})
 		f.startHost("server", api.NewEdge{Region: "fra"}, 1000)

@@ -2,26 +2,52 @@ package catalogsync
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// AmendEpochs implements ingest.Roster. It calls the first shard only if this shard's catalog lacks one of spans.
+// AmendEpochs implements ingest.Roster. The spans are pending until forwardAmendments has sent them to the first shard.
 func (s *Syncer) AmendEpochs(ctx context.Context, id traffic.EdgeID, spans traffic.EpochSpans) error {
-	change, err := s.store.State().Catalog.PrepareAmendment(id, spans)
-	if err != nil || change.IsEmpty() {
+	state := s.store.State()
+	if state.FeatureVersion < catalog.FourthFeatureVersion {
+		return fmt.Errorf("an amendment needs feature version %d, and shard %d has %d; upgrade every coordinator", catalog.FourthFeatureVersion, s.shard, state.FeatureVersion)
+	}
+	if spans = state.ListNewSpans(id, spans); len(spans) == 0 {
+		return nil
+	}
+	command, err := store.EncodePendingAmendment(id, spans)
+	if err != nil {
 		return err
 	}
-	request := &peerpb.Amendment{Edge: uint32(id)}
-	for _, span := range change.Amendments[id] {
-		request.Spans = append(request.Spans, &peerpb.Amendment_Span{First: int64(span.First), End: int64(span.End)})
+	return s.log.ProposeCommand(ctx, command)
+}
+
+// forwardAmendments sends the pending amendments to the first shard, unless this shard is a copy.
+func (s *Syncer) forwardAmendments(ctx context.Context) error {
+	if !s.replica.IsLeader() || s.replica.IsCopy() {
+		return nil
 	}
-	_, err = s.peers.CallShard(catalog.FirstShard).CommitAmendment(ctx, request)
-	return err
+	state := s.store.State()
+	for id, spans := range state.PendingAmendments {
+		change, err := state.Catalog.PrepareAmendment(id, spans)
+		if err != nil {
+			return err
+		}
+		request := &peerpb.Amendment{Edge: uint32(id)}
+		for _, span := range change.Amendments[id] {
+			request.Spans = append(request.Spans, &peerpb.Amendment_Span{First: int64(span.First), End: int64(span.End)})
+		}
+		if _, err := s.peers.CallShard(catalog.FirstShard).CommitAmendment(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CommitAmendment implements peerpb.CoordinatorServer. It needs no base version, since it undoes nothing.

@@ -19,6 +19,9 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.runSlowSyncs(ctx) })
 	tasks.Go(func() { s.resolveFences(ctx) })
+	tasks.Go(func() {
+		s.tasks.RepeatOnChange(ctx, "forward amendments", syncInterval, syncTimeout, s.forwardAmendments)
+	})
 	s.tasks.RepeatOnChange(ctx, "maintain the catalog", syncInterval, syncTimeout, func(ctx context.Context) error {
 		_, err := s.customers.LoadNewest()
 		if s.replica.IsCopy() {

@@ -66,6 +66,7 @@ func (l *Loads) ReadRegionLoads(ctx context.Context, request *peerpb.EpochRange)
 			return nil, err
 		}
 		loads = append(loads, regions...)
+		l.amendRegionLoads(state, epoch, loads[len(loads)-len(regions):])
 	}
 	return loads, nil
 }
@@ -124,6 +125,7 @@ func (l *Loads) ReadEdgeLoads(ctx context.Context, request *peerpb.RegionEpoch) 
 	if epoch < state.Cutoff || errors.Is(err, store.ErrNotFound) {
 		return nil, NewExpiredError(epoch, l.store.State().Cutoff)
 	}
+	l.amendEdgeLoads(state, epoch, loads)
 	return loads, err
 }
 

@@ -30,7 +30,7 @@ type Roster interface {
 	StoreDeparture(context.Context, catalog.Departure) error
 	// DeclareLabels replaces the labels that the named edge's configuration has in the catalog.
 	DeclareLabels(ctx context.Context, edgeName string, labels traffic.Labels) error
-	// AmendEpochs adds spans to the amendments of an edge in the catalog.
+	// AmendEpochs returns once this shard has stored spans as amendments of an edge.
 	AmendEpochs(ctx context.Context, id traffic.EdgeID, spans traffic.EpochSpans) error
 	// ReadClockRange returns the earliest and the latest clock of the shard's members.
 	ReadClockRange() (earliest, latest time.Time)

@@ -56,7 +56,6 @@ func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, f
 	}
 	calls.Wait()
 	rows := slices.Concat(loads...)
-	amendRegionLoads(state.Catalog, rows)
 	// Every row of an epoch has the fleet's flag, since the region of an unknown host may have no row.
 	isUnconfirmed, uncertainSpans := map[traffic.Epoch]bool{}, listUncertainSpans(state, isCatalogCurrent)
 	for epoch := first; epoch <= last; epoch++ {
@@ -107,7 +106,5 @@ func (r *Router) EdgeLoads(ctx context.Context, direction traffic.Direction, epo
 	if err := r.epochs.CheckEnded(epoch); err != nil {
 		return nil, err
 	}
-	loads, err := peercall.ReadEdgeLoads.Call(ctx, r.peers.ReadShard(number), &peerpb.RegionEpoch{Region: region, Epoch: int64(epoch), Direction: uint32(direction)})
-	amendEdgeLoads(state.Catalog, epoch, loads)
-	return loads, err
+	return peercall.ReadEdgeLoads.Call(ctx, r.peers.ReadShard(number), &peerpb.RegionEpoch{Region: region, Epoch: int64(epoch), Direction: uint32(direction)})
 }

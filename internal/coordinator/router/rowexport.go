@@ -65,7 +65,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 		if len(edges) == 0 {
 			continue
 		}
-		hasEdges, gaps = true, append(gaps, listAmendedGaps(state.Catalog, edges, exported)...)
+		hasEdges = true
 		for first := exported.First; first <= exported.Last; {
 			shardRequest.EpochCount = int(exported.Last-first) + 1
 			page, err := r.readExportPage(ctx, state, number, &shardRequest)

@@ -42,7 +42,9 @@ func (s *shardSource) Query(ctx context.Context, request *query.ShardRequest) (*
 	var reply versionedReply
 	var err error
 	if r := s.router; s.number == r.shard {
-		reply, err = r.queryOwnShard(ctx, s.read, request, s.isRange, true, s.revision.Load())
+		if reply, err = r.queryOwnShard(ctx, s.read, request, s.isRange, true, s.revision.Load()); err == nil {
+			reply.Amendments = r.listAmendments(request, s.read.state.Catalog.Version())
+		}
 	} else {
 		reply, err = s.queryRemoteShard(ctx, request)
 	}
@@ -186,6 +188,7 @@ func (r *Router) QueryShard(ctx context.Context, message *peerpb.QueryRequest) (
 	if err != nil {
 		return nil, err
 	}
+	reply.Amendments = r.listAmendments(request, message.Sender.GetCatalogVersion())
 	sender := &peerpb.Sender{Shard: int32(r.shard), CatalogVersion: reply.catalogVersion}
 	return &peerpb.QueryReply{Sender: sender, Reply: query.EncodeShardReply(reply.ShardReply)}, nil
 }

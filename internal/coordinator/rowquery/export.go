@@ -34,13 +34,14 @@ func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster 
 		if err != nil {
 			return nil, err
 		}
-		scope := r.describeScope(state, loadRoster(first, last), request.Scope, first, last)
+		roster := loadRoster(first, last)
+		scope := r.describeScope(state, roster, request.Scope, first, last)
 		scope.Direction, scope.Fields = request.Direction, fields
 		selection, err := rowstore.Select(ctx, db, scope)
 		if err != nil {
 			return nil, err
 		}
-		page := &rowpb.ExportPage{LastEpoch: int64(last)}
+		page := &rowpb.ExportPage{LastEpoch: int64(last), Gaps: r.listAmendedGaps(state, roster.ListEdges(request.Scope), traffic.EpochSpan{First: first, End: last + 1})}
 		for _, gap := range selection.Gaps {
 			page.Gaps = append(page.Gaps, &rowpb.Gap{Edge: uint32(gap.Edge), FirstEpoch: int64(gap.First), EndEpoch: int64(gap.End), Reason: string(gap.Reason)})
 		}
@@ -70,4 +71,23 @@ func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster 
 		}
 		return page, err
 	})
+}
+
+// listAmendedGaps returns the amendments of edges within period, in the epochs in which this shard has each.
+func (r *Reader) listAmendedGaps(state *store.State, edges []traffic.Edge, period traffic.EpochSpan) (gaps []*rowpb.Gap) {
+	amendments := state.ListAmendments(period, 0)
+	for _, edge := range edges {
+		var owned []traffic.EpochSpan
+		for _, span := range amendments[edge.ID] {
+			for epoch := span.First; epoch < span.End; epoch++ {
+				if state.Catalog.FindRecord(r.shard, edge.ID, epoch).ID == edge.ID {
+					owned = append(owned, traffic.EpochSpan{First: epoch, End: epoch + 1})
+				}
+			}
+		}
+		for _, span := range (traffic.EpochSpans{}).Add(owned...) {
+			gaps = append(gaps, &rowpb.Gap{Edge: uint32(edge.ID), FirstEpoch: int64(span.First), EndEpoch: int64(span.End), Reason: string(traffic.ReasonLateEvidence)})
+		}
+	}
+	return gaps
 }

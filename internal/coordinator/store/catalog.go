@@ -103,7 +103,7 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 			return err
 		}
 	}
-	if err := errors.Join(u.completeActivation(), u.deleteResolvedJoins()); err != nil {
+	if err := errors.Join(u.completeActivation(), u.deleteResolvedJoins(), u.deleteResolvedAmendments()); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(changes, func(change catalog.Change) bool { return change.Schema != nil }) {

@@ -20,8 +20,9 @@ const (
 	commandRollback = 31
 
 	// These need feature version 4.
-	commandSeal       = 10
-	commandGuard      = 11
-	commandRetirement = 12
-	commandRows       = 70
+	commandSeal             = 10
+	commandGuard            = 11
+	commandRetirement       = 12
+	commandPendingAmendment = 21
+	commandRows             = 70
 )

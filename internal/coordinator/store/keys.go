@@ -26,6 +26,7 @@ const (
 
 	prefixRecoveryGeneration = 'g'
 	prefixRecoveryEpoch      = 'u'
+	prefixPendingAmendment   = 'p'
 	prefixRetirement         = 'q'
 	prefixSeal               = 'z'
 )

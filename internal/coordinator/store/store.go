@@ -41,6 +41,8 @@ type State struct {
 	Retirement string
 	// PendingJoins holds the joins that this shard has seen and its catalog lacks, by ascending TokenHash.
 	PendingJoins []catalog.Join
+	// PendingAmendments holds the amendments that this shard has received and its catalog lacks.
+	PendingAmendments catalog.Amendments
 	// Superseded is closed when a newer State is published.
 	Superseded chan struct{}
 }
@@ -100,6 +102,7 @@ func (s *Store) Restore(db *pebble.DB) error {
 	err = errors.Join(
 		state.restoreIndexes(db),
 		readPendingJoins(db, state),
+		readPendingAmendments(db, state),
 		state.restoreFences(db),
 	)
 	if err == nil {
@@ -148,6 +151,8 @@ func (s *Store) ApplyCommand(stored segment.Command, batch *pebble.Batch) (any, 
 		err = update.addCustomerMapChunk(payload)
 	case commandPendingJoin:
 		err = update.addPendingJoin(payload)
+	case commandPendingAmendment:
+		err = update.addPendingAmendment(payload)
 	case commandCutoff:
 		err = update.advanceCutoff(payload)
 	case commandBlob:

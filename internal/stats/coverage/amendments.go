@@ -9,8 +9,19 @@ import (
 
 // appendAmendedGaps returns degraded with each edge of shards that has amended an epoch of f. shards have their Counted.
 func (f *Facts) appendAmendedGaps(degraded []Gap, shards []Shard, isRange bool) []Gap {
-	for _, id := range f.listAmendedIDs(shards) {
-		epochCount := f.Catalog.Amendments[id].CountEpochs(traffic.EpochSpan{First: f.First, End: f.Last + 1})
+	sources := []traffic.EdgeSpans{f.Catalog.Amendments}
+	for _, shard := range f.Shards {
+		if shard.Confirmation != nil && len(shard.Confirmation.Amendments) > 0 {
+			sources = append(sources, shard.Confirmation.Amendments)
+		}
+	}
+	period := traffic.EpochSpan{First: f.First, End: f.Last + 1}
+	for _, id := range listAmendedIDs(sources, shards) {
+		spans := sources[0][id]
+		for _, source := range sources[1:] {
+			spans = spans.Clip(period).Add(source[id]...)
+		}
+		epochCount := spans.CountEpochs(period)
 		// In a range, an edge that is missing from some epochs is counted in the others.
 		shardIndex := slices.IndexFunc(shards, func(shard Shard) bool {
 			return epochCount > 0 && shard.Expected.IDs.Contains(uint32(id)) && (f.First < f.Last || shard.Counted.Covered.Contains(uint32(id)))
@@ -37,24 +48,31 @@ func (f *Facts) appendAmendedGaps(degraded []Gap, shards []Shard, isRange bool) 
 	return degraded
 }
 
-// listAmendedIDs returns the edges of shards that have any amendment, in ascending order.
-// It scans the smaller of the two sets, since one query can call it for each region and step.
-func (f *Facts) listAmendedIDs(shards []Shard) (ids []traffic.EdgeID) {
-	for _, shard := range shards {
-		if edges := shard.Expected.Edges; len(edges) < len(f.Catalog.Amendments) {
-			for index := range edges {
-				if f.Catalog.Amendments[edges[index].ID] != nil {
-					ids = append(ids, edges[index].ID)
-				}
-			}
-			continue
-		}
-		for id := range f.Catalog.Amendments {
-			if shard.Expected.IDs.Contains(uint32(id)) {
-				ids = append(ids, id)
-			}
+// listAmendedIDs returns the edges of shards that are in one of sources, in ascending order.
+func listAmendedIDs(sources []traffic.EdgeSpans, shards []Shard) (ids []traffic.EdgeID) {
+	for _, amendments := range sources {
+		for _, shard := range shards {
+			ids = appendAmendedIDs(ids, amendments, shard.Expected)
 		}
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+// appendAmendedIDs scans the smaller of the two sets, since one query can call it for each region and step.
+func appendAmendedIDs(ids []traffic.EdgeID, amendments traffic.EdgeSpans, expected Expected) []traffic.EdgeID {
+	if edges := expected.Edges; len(edges) < len(amendments) {
+		for index := range edges {
+			if amendments[edges[index].ID] != nil {
+				ids = append(ids, edges[index].ID)
+			}
+		}
+		return ids
+	}
+	for id := range amendments {
+		if expected.IDs.Contains(uint32(id)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

@@ -21,3 +21,16 @@ func TestAmendedEdgeOfTheScopeIsDegradedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAmendmentsOfAShardAndOfTheCatalogCountEachEpochOnce(t *testing.T) {
+	shard := Shard{
+		Expected:     Expected{Edges: []traffic.Edge{{ID: 1, Name: "a"}}, IDs: roaring.BitmapOf(1)},
+		Counted:      &Counted{Covered: roaring.BitmapOf(1)},
+		Confirmation: &Confirmation{Amendments: traffic.EdgeSpans{1: {{First: 11, End: 15}}}},
+	}
+	facts := Facts{First: 10, Last: 19, Catalog: Catalog{Amendments: traffic.EdgeSpans{1: {{First: 8, End: 12}}}}, Shards: []Shard{shard}}
+	actual, err := Decide(facts, Options{IsRange: true})
+	if expected := []Gap{{Edge: "a", Reason: traffic.ReasonLateEvidence, EpochCount: 5}}; err != nil || !slices.Equal(actual.Degraded, expected) {
+		t.Errorf("the gaps are %+v, %v; expected %+v", actual.Degraded, err, expected)
+	}
+}

@@ -23,7 +23,7 @@ type Catalog struct {
 	// IsUnconfirmed is set if the catalog may lack a change that applies to the answer's epochs.
 	IsUnconfirmed bool
 	// Amendments has, for each edge, the epochs in which it is degraded with traffic.ReasonLateEvidence.
-	Amendments map[traffic.EdgeID]traffic.EpochSpans
+	Amendments traffic.EdgeSpans
 	// FindName, if set, returns the name of an edge that a shard covers and its Expected lacks.
 	FindName func(traffic.EdgeID) string
 	// CustomerMaps and UnmappedCustomers are as in Coverage.
@@ -55,7 +55,11 @@ type Shard struct {
 }
 
 // Confirmation is a shard's statement that it knows of no host that its roster lacks, apart from UnknownHosts.
-type Confirmation struct{ UnknownHosts []UnknownHost }
+type Confirmation struct {
+	UnknownHosts []UnknownHost
+	// Amendments has those that the shard knows for the answer's epochs, and that Catalog.Amendments may lack.
+	Amendments traffic.EdgeSpans
+}
 
 // UnknownHost is a host that may have had traffic from First to Last, and that the roster lacks.
 type UnknownHost struct {

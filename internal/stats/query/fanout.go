@@ -27,7 +27,12 @@ func (p *part) query(ctx context.Context, request *ShardRequest) {
 	reply, err := p.shard.Query(ctx, request)
 	p.reply = nil
 	if err == nil {
-		p.confirmation = &coverage.Confirmation{UnknownHosts: reply.UnknownHosts}
+		amendments := reply.Amendments
+		// Only the first round has a barrier, so a later reply can be from a replica that lacks an amendment.
+		if p.confirmation != nil {
+			amendments = amendments.Add(p.confirmation.Amendments)
+		}
+		p.confirmation = &coverage.Confirmation{UnknownHosts: reply.UnknownHosts, Amendments: amendments}
 	}
 	switch {
 	case err != nil:

@@ -84,8 +84,9 @@ func (r *ShardRequest) selectGaps(counted *coverage.Counted) coverage.Counted {
 
 // ShardReply is one shard's content in one scope. The caller must not modify it.
 type ShardReply struct {
-	// UnknownHosts is the shard's coverage.Confirmation.
+	// UnknownHosts and Amendments are the shard's coverage.Confirmation.
 	UnknownHosts []coverage.UnknownHost
+	Amendments   traffic.EdgeSpans
 	// IsMismatched is set, without any of the fields below, if the shard counts the dimension under another schema.
 	IsMismatched bool
 	Revision     uint64

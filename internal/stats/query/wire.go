@@ -196,6 +196,11 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 	for _, host := range r.UnknownHosts {
 		wire.UnknownHosts = append(wire.UnknownHosts, &querypb.UnknownHost{Region: host.Region, Name: host.Name, FirstEpoch: int64(host.First), LastEpoch: int64(host.Last)})
 	}
+	for id, spans := range r.Amendments {
+		for _, span := range spans {
+			wire.Amendments = append(wire.Amendments, &querypb.AmendedSpan{Edge: uint32(id), FirstEpoch: int64(span.First), EndEpoch: int64(span.End)})
+		}
+	}
 	for region, reply := range r.Regions {
 		wire.Regions[region] = EncodeShardReply(reply)
 	}
@@ -233,7 +238,7 @@ func (r *ShardReply) decode(wire *querypb.ShardReply) (err error) {
 			Traffic:               decodeTraffic(wire),
 		},
 	}
-	r.UnknownHosts = DecodeUnknownHosts(wire)
+	r.UnknownHosts, r.Amendments = DecodeUnknownHosts(wire), decodeAmendments(wire.Amendments)
 	if !r.IsMismatched {
 		err = r.Coverage.Covered.UnmarshalBinary(wire.CoveredIds)
 	}
@@ -266,6 +271,19 @@ func DecodeUnknownHosts(wire *querypb.ShardReply) (hosts []coverage.UnknownHost)
 		hosts = append(hosts, coverage.UnknownHost{Region: host.Region, Name: host.Name, First: traffic.Epoch(host.FirstEpoch), Last: traffic.Epoch(host.LastEpoch)})
 	}
 	return hosts
+}
+
+// decodeAmendments expects the spans of each edge in ascending order.
+func decodeAmendments(spans []*querypb.AmendedSpan) traffic.EdgeSpans {
+	if len(spans) == 0 {
+		return nil
+	}
+	amendments := traffic.EdgeSpans{}
+	for _, span := range spans {
+		id := traffic.EdgeID(span.GetEdge())
+		amendments[id] = append(amendments[id], traffic.EpochSpan{First: traffic.Epoch(span.GetFirstEpoch()), End: traffic.Epoch(span.GetEndEpoch())})
+	}
+	return amendments
 }
 
 func decodeRows(wire *querypb.ShardReply) ([]aggregate.Row, error) {
