@@ -103,7 +103,7 @@ A verdict is from reading the code, unless it names a run. The runs shared a loa
 | The scenario `known-bug-future-summary-blocks-moves` became `fences/future-summary-*`, and `limit-empty-refuses-...` became `empty-shard-that-no-backup-has` | Stricter in what they expect: success, and exact answers. **Weaker** in one trigger: no scenario had an edge whose clock is wrong from its start. `future-summary-of-an-edge-that-stays-ahead` has the earlier steps again, and passes. The second scenario keeps its steps and its refusal, apart from having three members. |
 | The script's `crash-leader` stops after one coordinator | As strict for its one scenario, which asserts complete and bundled answers under a new leader. The further crashes were accidental. |
 | `TestLeaderThatEdgesCannotReachGivesWay` lets a virtual clock run, where it stepped one epoch every 2 s | Stricter in time: the leader must give way within 6 epochs, not 30. **Weaker** in its workload: the streams sent every 50 ms, and now send once an epoch again. With the transfer disabled, it fails. |
-| The test of an amendment's lifetime starts after 397 days, not one | Follows a fix; it checks the same two sides of the limit. Stricter, by a second reader: the test now states the lifetime itself. |
+| The test of an amendment's lifetime starts after 397 days, not one | Follows a fix; it checks the same two sides of the limit. Stricter, by a second reader: the test now states the lifetime itself. Another confirmed that it fails with a lifetime of 1, 396 or 398 days. |
 
 ## `test/finds`
 

@@ -26,3 +26,18 @@ func TestQuietExporterKeepsTheNumberingThatHasAlwaysFitted(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugFirstLargerDatagramOfSoftflowdIsAFalseGap(t *testing.T) {
+	b := newBench(t, flows)
+	var sequence uint32
+	send := func(recordCount int) {
+		sequence += uint32(recordCount)
+		b.send(buildDatagram(10, sequence, buildSets(10, 256, 0, slices.Repeat([]inputtest.FlowRecord{newFlow(443, 1)}, recordCount)...)))
+	}
+	for range 3 {
+		send(4)
+		b.assertEpoch("complete", 4)
+	}
+	send(5)
+	b.assertEpoch("sequence_gap", 0)
+}
