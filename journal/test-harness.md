@@ -91,6 +91,28 @@ My first guess for 20483 was that `Deliver` returned at a deferral without using
 
 For the loads, one summary read for each missing edge would have worked only within the summaries' retention, and rows last 30 days. The search reads the sections' pages instead, only those that have a missing edge. With 100,000 edges missing at once it takes 0.47 s on a loaded machine (`BenchmarkGapLoadsOfAWholeFleet`). Edges that have no rows nearby cost three minutes' markers and no page.
 
+### After the fixes of rows and moves
+
+The goal of 1,000 new seeds without a failure was **missed**. Each batch ran `TestReadsMatchModel` on one binary, on a loaded machine. No failure had a wrong count.
+
+| Seeds | Binary | Passed |
+| --- | --- | --- |
+| 40001 to 40096 | Before those fixes | 95 of 96; 40094 is 20957's bug |
+| 41001 to 42000 | With them | 992 of 1,000 |
+| 43001 to 43240 | With the fixes below too | 239 of 240 |
+
+| Seeds | Failure | Verdict |
+| --- | --- | --- |
+| 41161, 41890 | A host was both covered and missing as refused, for good. | Product. The backup had its refusal and lacked its join, and an operator enrolled it. That now ends the refusal. |
+| 41280, 41400 | A series was refused while one shard was down. | Product. Its first steps had only that shard's edges. Such a point now covers nothing. |
+| 41487 | An answer from rows had a traffic share of 1, with 49% missing. | Product. The edge had no rows at all, and had then run on without traffic. The gap now has its last load with traffic. |
+| 41491 | An activation left out a copy that had just started. | Product. The survey's call failed within the backoff of a dial. It now surveys twice before it omits a shard. |
+| 41526 | A pull was refused as unavailable. | Product. The error of an unreachable shard hid the other's limit on pulls. |
+| 41029 | An update after a recovery was refused. | Model. Its operator missed the lost move of a region without edges. |
+| 43024 | A repeated enrollment was expected two epochs before the cluster's first edge, in answers that are marked. | **Open,** and it repeats. By the code, the blind span starts at the epoch that a restarted shard had stored, and the model assumes that none starts before the first edge. |
+
+The stored start of a join at first stayed after a leave. The fault checker takes any such file for a leave that has failed, so one campaign checked its leaves as removals. The file is now deleted, and that campaign was repeated.
+
 ## Mutations
 
 With one coordinator in each shard, and seeds from 1:
@@ -103,6 +125,8 @@ With one coordinator in each shard, and seeds from 1:
 | The blind span of a further shard | 15 | A host is neither covered nor missing. |
 | Fences | 6 | A range covers fewer edge-epochs than are due. |
 | Refill | 10 | A connected host is missing. |
+
+A later run found the activation's three mutations with seeds 2, 2 and 3, shard 0's span with seed 1, the fences with seed 3, and the refill with seed 10. A further shard's span survived 24 seeds, so `TestLostPendingJoinMatchesModel` now has its sequence, and finds it with seed 1.
 
 Three mutations once seemed to be found by a seed that failed without them too, for the bug of the lost ID. The test now runs that seed unmutated as well. Two older mutations are no longer found in 16 seeds. Fences keep the model from a late change of directions, which a unit test of history still kills. The adoption has replaced the wait for lost moves, and a scenario kills what remains of it. A mutant that activated without every shard only crashed, so I dropped it. A reviewer repaired it, and seed 3 finds it.
 

@@ -21,3 +21,5 @@ The edge keeps using its new shard in those epochs. Only a move raises the term 
 A move is still refused if the old shard has a summary of the move's first epoch, or of a later one that has begun. Other changes of the catalog still wait for the future epoch.
 
 **Tests.** The scenarios `fences/future-summary-*`, and `TestEachEpochHasTheOwnerOfItsRegion`. A range across those epochs had the same counts with and without the moves.
+
+The campaign then passed twice with the same flags. In neither run did the wrong clocks of edges and coordinators overlap, so only the scenarios exercise the fix.
