@@ -36,3 +36,15 @@ With 18,000 idle regions beside 100 active ones, all three members together take
 An edge without any load is now searched for once in each epoch, not in each view. Afterwards the regions added 0.8 to 1.1, which is within the noise. What is left is spread over history's record of idle regions, the allocator and the coverage of each view. Each walks the roster once an epoch, so a constant cost needs all three to store changes instead.
 
 A verdict's checks now run together. With 4,000 real edges and three machines of 4 cores, it then took 0.22 to 0.37 s, including a new connection. The change's own gain was not measured, and the ranking of 2,000 prefixes over twelve shards alone still exceeds the goal.
+
+## A third pass
+
+The replay of `global`, with 100,000 edges in 4,000 regions, ran against six shards of one member on one machine at a load of 70 to 140. A verdict has to merge three tables of up to 256 regions and read 200,000 summaries' totals, about 0.3 core-seconds. It took 0.75.
+
+| Change | Core-seconds in eight verdicts, before and after |
+| --- | --- |
+| A table also retains a ranking of 512 rows, where a top 200 had built 2,048, and the sort rounds each estimate once | Ranking: 2.3, 1.05. A part of that belongs to the next row. |
+| The fleet's check ranks exactly only the keys from the floor on, so no shard lists 24,000 rows | The selection: 0.5, 0.07. Reading the shards' tables: 1.6, 0.7. |
+| All | 6.0, 3.5 |
+
+The verdict was the same. The first call of each epoch took 0.27 to 0.62 s before. Afterwards it took 0.28 to 0.37 s at a load of 120, and 0.13 to 0.19 s at 70 to 80. The first of each of those runs took 1.2 and 0.5 s. The regions' check is now the longest, since its batches follow each other. It was not measured on separate machines.

@@ -54,3 +54,23 @@ The markers take 0.06 s for six hours, so 8 s for 30 days, and the scan at most 
 The same benchmark on 6 cores, at a load of 100 to 250, took 10.8 s and 30.9 s of CPU. Of that, Pebble's blocks took 7.4 s (2.0 of them to fill its cache), decoding 3.4, garbage collection 3.5, ranking 3.9 (1.6 of them for the upper bounds), the copy 2.5, opening the steps 2.5 and allocating tables 1.6. Pooling the tables could save at most a sixth, and skipping the upper bounds of low steps a twentieth. Neither was built, since 30 s on 8 cores needs a factor of over 3.
 
 One hour of a provider's links took 0.81 s and 2.3 s of CPU on 6 cores. Reading the columns is 44% of the scan, of which zstd is 31 points; selecting the edges, with its two columns, is 25%, and summing by key 24%. Every row of the fleet is decoded for a tenth of the edges, since chunks are not ordered by edge. Only such an order, or a coarser tier, would give the missing factor.
+
+## A third pass
+
+The benchmark's store had compressed, unpacked tables, unlike a replica's. A table of over 32,768 customers takes 6 bytes for each, so a month of 300,000 is 15 GB and not 39. These are a real coordinator's CPU seconds for 37,500 customers and 30 days, on 6 cores at a load of 100 to 130, one run each. Every version gave the same file.
+
+| Change | CPU, s |
+| --- | --- |
+| None | 69.6 |
+| Blocks are decoded into the dense counts, without a table of entries | 48.7 |
+| The rank is selected among the largest steps, and a test without a root skips the other steps' bounds | 38.6 |
+| The copy writes whole cache lines, at a stride that spreads them over the cache's sets; steps with equal coverage are not united again | 30.3 |
+| A loop of its own decodes runs of unrounded keys | 26.6 |
+
+Three alternating runs with 100,000 customers on 8 cores of an idle machine took 45, 50 and 43 s before, and 25, 29 and 28 s after. The CPU fell from 157 to 181 s to 82 to 104. On 4 cores the new version took 26, 31 and 36 s, hardly longer.
+
+I had expected 40 ns a sample, and all cores busy. Goroutine profiles showed three quarters of the readers waiting for the locks of Pebble's block cache, which has only four shards if it is small. The cache now has a larger nominal size, of which the excess is reserved. At a load of 50 to 70, two alternating runs took 32 and 46 s without that, and 17 and 28 s with it.
+
+**The goal is still missed:** 300,000 customers extrapolate to 50 to 85 s on 8 cores, and that size was not generated. The limit of this layout is about 30 ns a sample, or 80 s of CPU: 10 ns to read, 5 to decode, 5 to copy and 10 to rank. It takes 90.
+
+Of 21 s in a profile, Pebble's blocks took 4.3, decoding 3.9, ranking 2.9, the copy 1.9, markers and headers 1.8, and allocation and collection 3.3. Larger blocks in Pebble would save most of the first, but slow every read of one key, and are untried. So is reading the next batch while one is ranked.

@@ -32,7 +32,7 @@ Each change's own gain, for a flood of 30,000 packets/s in tier 1, as the wider 
 | The bound takes the customer's weight | not measured | 26% (37% on `clients`) |
 | It takes the rise's weight, if every edge-epoch applied it | 7.7% | 26% |
 
-One customer's day misses the goal of 0.3 s: 18 hours take 0.8 to 1.1 s. The scan decodes whole column pages of 8,192 rows, in 4 or 5 chunks for each minute, to get the customer's few rows. Its profile has 26% in zstd, 18% in Pebble, 17% in the table of keys and 13% in small chunks. Smaller pages, and chunks merged by hour, are untried.
+One customer's day misses the goal of 0.3 s: 18 hours take 0.8 to 1.1 s. The scan decodes whole column pages of 8,192 rows, in 4 or 5 chunks for each minute, to get the customer's few rows. Its profile has 26% in zstd, 18% in Pebble, 17% in the table of keys and 13% in small chunks. [Blocks of binned columns](row-scans.md) have since replaced both formats of chunks.
 
 ## Wrong guesses
 
