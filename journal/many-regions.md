@@ -39,7 +39,7 @@ A verdict's checks now run together. With 4,000 real edges and three machines of
 
 ## A third pass
 
-The replay of `global`, with 100,000 edges in 4,000 regions, ran against six shards of one member on one machine at a load of 70 to 140. A verdict has to merge three tables of up to 256 regions and read 200,000 summaries' totals, about 0.3 core-seconds. It took 0.75.
+The replay of `global`, with 100,000 edges in 4,000 regions, ran against six shards of one member on one machine at a load of 70 to 140. A verdict has to merge three tables of up to 256 regions and read 200,000 summaries' totals, which I estimate at 0.3 core-seconds. It took 0.75.
 
 | Change | Core-seconds in eight verdicts, before and after |
 | --- | --- |
@@ -47,4 +47,4 @@ The replay of `global`, with 100,000 edges in 4,000 regions, ran against six sha
 | The fleet's check ranks exactly only the keys from the floor on, so no shard lists 24,000 rows | The selection: 0.5, 0.07. Reading the shards' tables: 1.6, 0.7. |
 | All | 6.0, 3.5 |
 
-The verdict was the same. The first call of each epoch took 0.27 to 0.62 s before. Afterwards it took 0.28 to 0.37 s at a load of 120, and 0.13 to 0.19 s at 70 to 80. The first of each of those runs took 1.2 and 0.5 s. The regions' check is now the longest, since its batches follow each other. It was not measured on separate machines.
+The verdict was the same. The first call of each epoch took 0.27 to 0.62 s before. Afterwards it took 0.28 to 0.37 s at a load of 120, and 0.13 to 0.19 s at 70 to 80. The first of each of those runs took 1.2 and 0.5 s. At a load of 35, six took 0.13 to 0.18 s. The regions' check is now the longest, since its batches follow each other. It was not measured on separate machines.

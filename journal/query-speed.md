@@ -25,3 +25,18 @@ merge-speed.md covers how the tables are built, and their later division into bl
 ## After the field table
 
 Keys were parsed and formatted through three-field tuples, and every answer listed its ranked keys for a pull. A count of 1,000 prefixes took 819 µs against 598 µs in the release before the field table, even after formatting skipped the tuples. With parsing skipping them too, it takes 673 against 639 µs, and a top 72 against 68 µs. These are the minima of 40 to 50 short runs, with both builds running at once on a loaded machine, where means varied threefold. Decoding and merging are no slower. Sealing is 11% slower for a hot edge and 19% for a quiet one; the cause was not examined.
+
+## Every query, timed
+
+Each query was timed through the command, the API and the page, on new seeds. [Measurements](../docs/internals/measurements.md#queries) has the figures. [row-scans.md](row-scans.md), [percentiles-of-all-customers.md](percentiles-of-all-customers.md#a-third-pass) and [many-regions.md](many-regions.md#a-third-pass) have the changes.
+
+On the small fleet, a top 50 by three fields equalled DuckDB's sums of the exported rows. Of 1,000 counts from rows, 978 had an interval that met the one from history, and the totals were equal.
+
+| Slow case | Cause | State |
+| --- | --- | --- |
+| The percentile of a label with 400 of 4,000 edges: 7.9 and 7.3 s | Ranges of totals were joined across up to 16 other edges, so each step copied the whole table. | 6.6 and 6.2 s with exact ranges. Each step still decodes every block, and looks up each edge's labels three times. |
+| `/unusual` at 100,000 edges: over 18 s, and a timeout at 30 | The cluster had been enrolled for an hour without a report. Each period of such a range decodes a gap for each edge into maps. Its work then made epochs late. | Open. Gaps would have to be sets of edges. |
+| The page of a link over 29 days: 21 s | Its two counts of `edge+interface` read the totals of all edges in each period. The generated store had only five-minute periods, where a real one has hours, a twelfth as many. | Open, and not measured with hours. A percentile narrows its scope to its keys, and a count could do so too. |
+| One customer's prefixes at 100,000 edges: 4.3 s at first, then 0.4 | Not examined | Open |
+
+I first blamed the 4,000 regions for `/unusual`. With a new enrollment it took 0.3 s for customers and 2.6 s for regions.

@@ -41,7 +41,7 @@ The changes within one column were not timed apart. In the profiles, Go's map an
 
 | Later change | Before | After |
 | --- | --- | --- |
-| A range of keys for each tier. Pebble had put each minute's smallest chunk in one block with the next minute's largest. | A provider's month spent 3.7 s of CPU in reading values. | 0.7 s |
+| A range of keys for each tier. Pebble had put each minute's smallest chunk in one block with the next minute's largest. | A provider's month spent 3.7 s of CPU in reading values. | 1.1 s, in a real coordinator |
 | Sections as blocks of 64 edges | 183 µs to decode one edge's page | 10 µs for its block, and 7% more bytes of sections |
 
 Blocks of 32 edges took 14% more bytes, and those of 128 took 2% more.
