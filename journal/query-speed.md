@@ -40,3 +40,5 @@ On the small fleet, a top 50 by three fields equalled DuckDB's sums of the expor
 | One customer's prefixes at 100,000 edges: 4.3 s at first, then 0.4 | Not examined | Open |
 
 I first blamed the 4,000 regions for `/unusual`. With a new enrollment it took 0.3 s for customers and 2.6 s for regions.
+
+An earlier pass over the 30 days, at a load of 100 and before the last changes, was slower. The provider took 3.5 and 2.8 s, the fleet 8.1 and 2.5 s, the series 2.2 and 2.4 s, and the percentile 7.6 s. The other rows of a day and of 30 days are from before the block cache had more shards.
