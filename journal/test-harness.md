@@ -99,7 +99,7 @@ The goal of 1,000 new seeds without a failure was **missed**. Each batch ran `Te
 | --- | --- | --- |
 | 40001 to 40096 | Before those fixes | 95 of 96; 40094 is 20957's bug |
 | 41001 to 42000 | With them | 992 of 1,000 |
-| 43001 to 43240 | With the fixes below too | 239 of 240 |
+| 43001 to 43240 | With the fixes below too | 238 of 240 |
 
 | Seeds | Failure | Verdict |
 | --- | --- | --- |
@@ -109,6 +109,7 @@ The goal of 1,000 new seeds without a failure was **missed**. Each batch ran `Te
 | 41491 | An activation left out a copy that had just started. | Product. The survey's call failed within the backoff of a dial. It now surveys twice before it omits a shard. |
 | 41526 | A pull was refused as unavailable. | Product. The error of an unreachable shard hid the other's limit on pulls. |
 | 41029 | An update after a recovery was refused. | Model. Its operator missed the lost move of a region without edges. |
+| 43212 | The test hung at a coordinator's stop. | Product. While history held the cutoff back, retention ignored the end of its context, and spun until its deadline: 10 s, or for ever in virtual time. Fixed, without a test of its own. |
 | 43024 | A repeated enrollment was expected two epochs before the cluster's first edge, in answers that are marked. | **Open,** and it repeats. By the code, the blind span starts at the epoch that a restarted shard had stored, and the model assumes that none starts before the first edge. |
 
 The stored start of a join at first stayed after a leave. The fault checker takes any such file for a leave that has failed, so one campaign checked its leaves as removals. The file is now deleted, and that campaign was repeated.

@@ -39,8 +39,8 @@ func (r *Recorder) EnforceRetention(ctx context.Context, interval time.Duration,
 			if err != nil {
 				return err
 			}
-			if r.store.State().Cutoff < state.LimitCutoff(target) {
-				wait.Sleep(ctx, min(catchUpInterval, interval))
+			if r.store.State().Cutoff < state.LimitCutoff(target) && !wait.Sleep(ctx, min(catchUpInterval, interval)) {
+				return ctx.Err()
 			}
 		}
 	})
