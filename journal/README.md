@@ -181,6 +181,7 @@ Each file records one design decision: the problem, every option with its number
 - [A check of the tests that changed with their code](test-changes.md)
 - [The checks after the last fix](final-checks.md)
 - [The baseline](baseline.md)
+- [The comparison with sFlow into ClickHouse](clickhouse.md)
 - [Runs on many machines](scale-runs.md)
 - [The redesigned coordinator on real machines](worldwide-runs.md)
 - [The edge's figures against their first goals](edge-figures.md)
