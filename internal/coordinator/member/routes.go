@@ -65,6 +65,9 @@ func (m *Member) orderMembers(number int, computeCost func(record peerRecord, is
 	}
 	costs := map[string]time.Duration{}
 	for _, member := range shard.Members {
+		if member.Name == leader {
+			order.LeaderAddress = member.PeerAddress
+		}
 		if record := m.findRecord(member.Name); !record.isFailing() {
 			costs[member.PeerAddress] = computeCost(record, member.Name == leader) - math.MaxInt64
 		}

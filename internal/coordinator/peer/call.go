@@ -70,15 +70,17 @@ func shareFields(destination, source proto.Message) {
 type HedgeOption struct {
 	grpc.EmptyCallOption
 	Delay time.Duration
-	// WaitsIfBusy adds no address while the last one that was asked replies to any other call once in each Delay.
-	// It is for a call that the others would pass on to that address, which would triple its load when it is slow.
-	WaitsIfBusy bool
+	// After LeaderAddress, no further one is added while that replies to any other call once in each Delay. The others
+	// would pass the call on, and so triple a slow leader's load. A follower that replies can still be catching up.
+	LeaderAddress string
 }
 
 // OrderOption makes one call ask Addresses, in that order.
 type OrderOption struct {
 	grpc.EmptyCallOption
 	Addresses []string
+	// LeaderAddress is for HedgeOption. It is empty if the leader is not known.
+	LeaderAddress string
 }
 
 func (p *Pool) findOrder(method string, addresses []string, options []grpc.CallOption) []string {
@@ -132,7 +134,7 @@ func (p *Pool) NewTransport(addresses ...string) Transport {
 			isBusy = false
 			select {
 			case <-hedgeTimer:
-				isBusy = hedge.WaitsIfBusy && p.hasRepliedWithin(askedAddress, hedge.Delay)
+				isBusy = askedAddress == hedge.LeaderAddress && p.hasRepliedWithin(askedAddress, hedge.Delay)
 			case last := <-finished:
 				if !errors.Is(last.err, errortype.ErrUnavailable) {
 					p.recordReply(method, last.address)

@@ -121,7 +121,7 @@ func TestOtherProtocolVersionIsRefused(t *testing.T) {
 	}
 }
 
-func TestCallWaitsForACoordinatorThatRepliesToOtherCalls(t *testing.T) {
+func TestCallWaitsOnlyForALeaderThatRepliesToOtherCalls(t *testing.T) {
 	const delay = 250 * time.Millisecond
 	var isSilent atomic.Bool
 	busyAddress := startServer(t, func(ctx context.Context, name string) (uint64, error) {
@@ -141,9 +141,15 @@ func TestCallWaitsForACoordinatorThatRepliesToOtherCalls(t *testing.T) {
 		_, _ = NewClient(pool.NewTransport(busyAddress)).ReadBlob(t.Context(), &peerpb.BlobName{})
 		ctx, cancel := context.WithTimeout(t.Context(), 3*delay)
 		defer cancel()
-		options := []grpc.CallOption{OrderOption{Addresses: []string{busyAddress, otherAddress}}, HedgeOption{Delay: delay, WaitsIfBusy: true}}
+		options := []grpc.CallOption{OrderOption{Addresses: []string{busyAddress, otherAddress}}, HedgeOption{Delay: delay, LeaderAddress: busyAddress}}
 		if reply, err := NewClient(pool.NewTransport()).ReadBlob(ctx, &peerpb.BlobName{Name: "slow"}, options...); err == nil {
 			return fmt.Errorf("coordinator %d has replied, expected a timeout at the busy one", reply.GetVersion())
+		}
+		ctx, cancel = context.WithTimeout(t.Context(), 20*delay)
+		defer cancel()
+		followerHedge := HedgeOption{Delay: delay, LeaderAddress: otherAddress}
+		if reply, err := NewClient(pool.NewTransport()).ReadBlob(ctx, &peerpb.BlobName{Name: "slow"}, options[0], followerHedge); reply.GetVersion() != 2 {
+			t.Errorf("if the busy coordinator is a follower, ReadBlob = %v, %v, expected version 2", reply, err)
 		}
 		isSilent.Store(true)
 		reply, err := NewClient(pool.NewTransport()).ReadBlob(t.Context(), &peerpb.BlobName{Name: "slow"}, options...)

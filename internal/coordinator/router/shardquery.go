@@ -86,7 +86,8 @@ func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.Shard
 		options = append(options, r.peers.OrderLeaderFirst(s.number), peer.HedgeOption{Delay: min(timeout/2, member.RemoteTimeout)})
 	default:
 		delay = r.findDelay(s.number)
-		options = append(options, r.peers.OrderByDelay(s.number), peer.HedgeOption{Delay: delay.ChooseTimeout(minHedgeDelay, maxHedgeDelay), WaitsIfBusy: true})
+		order := r.peers.OrderByDelay(s.number)
+		options = append(options, order, peer.HedgeOption{Delay: delay.ChooseTimeout(minHedgeDelay, maxHedgeDelay), LeaderAddress: order.LeaderAddress})
 	}
 	start := time.Now()
 	encoded, err := r.peers.ReadShardWithin(s.number, timeout).QueryShard(ctx, message, options...)
