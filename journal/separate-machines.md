@@ -79,3 +79,5 @@ In the third run the returning member had been the leader. Its edges' machine th
 ## A long outage
 
 History [caught up at 36 times real time](one-summary-path.md#figures) before it had a disk budget and presampling. Does it still reach 25? That takes one idle 32-core machine.
+
+At 4c958c7d, `go run ./bench/outage -seed 39201 -outage 90m` healed 539 epochs in 127 s, or **42.5 times real time**, with exact totals in 222 ranges. Live answers took at most 0.26 s, and no edge led by more than 8 epochs. That is one run, with coordinators of 8 cores. The disk was too small for six hours, and the build reported 2 TB to history's budget.

@@ -212,16 +212,40 @@ One run with relays, 1% of the edges missing, and 500 clients that each sent a q
 
 All 21 coordinators were also killed and restarted at once under load. With relays, CPU was back to normal in the third epoch. Without them, the machines stayed at 35 to 58 core-seconds for the 100 s that I watched, and were normal after three minutes.
 
+## Fourth table
+
+**Question.** After [the changes for a machine's loss](new-leader-work.md), do the three machines stay within 2.5 s, and within 5 s with a machine down, over 100 epochs?
+
+One run at 4c958c7d, as in the previous section, with seed 39401 and losses in both directions. The build started to coarsen history at 0.2% of its budget instead of 5%, and settled at 8 to 16 times. One coordinator of each machine lost its unsynced writes. Hosts withheld up to 29 core-seconds of a machine in the first 15 epochs, and up to 12 afterwards.
+
+| Epochs | Count | Freshness: median, worst, s | Busiest machine, core-s | Memory, GB |
+| --- | --- | --- | --- | --- |
+| No fault | 46 | 2.3, 3.8 | 29 to 40 | 10.3 |
+| `b` loses power 4 s into an epoch, for 96 s | 10 | 2.6, 4.1 | 37 to 58 | 11.1 |
+| It catches up | 6 | 3.1, 3.8 | 40 to 50 | 12.1 |
+| 2,876 edges with the largest site are silent for 60 s; freshness of the others | 6 | 2.7, 3.5 | 28 to 42 | 11.6 |
+| They backfill | 3 | 2.3, 2.8 | 37 to 55 | 12.2 |
+| `a`, with the control shard, the same for 70 s | 8 | 2.7, 4.6 | 38 to 57 | 12.3 |
+| It catches up | 7 | 4.5, and two over 20 | 37 to 59 | 12.9 |
+| `b` loses power at a boundary, for 70 s | 8 | 2.6, 9.5 | 40 to 59 | 12.2 |
+| It catches up | 6 | 3.5, 3.9 | 42 to 52 | 12.5 |
+
+- **A loss within an epoch now meets the 5 s**, where it took 8.3 and 9.0. A loss at a boundary does not, and neither does the calm goal: 29 of the 46 epochs were within 2.5 s. The calm median is 0.6 s above the previous run's, on other machines and with more loss.
+- **The two epochs over 20 s** were [a wrong change](new-leader-work.md#a-wrong-change). Another client had them after 5.2 and 2.7 s. The next took 9.2 s, just after two leaders had returned.
+- **None of 250,000 queries failed.** The median was 16 ms, the p99 2.0 s and the worst 13 s.
+- **No total was wrong** in the live answers of all 100 epochs. Both measures and both directions were audited in the last 50. The audits of the first 50 ran on too slow a machine, and came after their retention.
+- **Two answers lacked a shard**, each a second after a power loss.
+
+**Against the goal of 21 core-seconds.** Without clients and polls, the busiest machine took 20 to 24 on an earlier run's machines, and their mean was 19. [Real edges take 1.3 to 1.7 times as much](separate-machines.md#real-edges-against-their-replay), so `global` needs **about 25 to 32**. Relays leave 0.71 of the bytes. 400,000 edges on twelve machines were not run.
+
 ## What to attack next
 
-1. **The two epochs after a power loss**, the only ones far beyond a goal. Elections took about 1 s. The survivors then ran at 59 to 66 core-seconds with no idle core, probably because new leaders merge older epochs and restore their planners while they ingest. No profile covers those seconds. Take one, and order that work after the live epoch.
-2. **The true ratio of real edges**, with edges and coordinators on separate machines. It decides whether the gap to 21 core-seconds is 6 or 20.
-3. **Planning and key lists, 2.6 core-seconds** with no hint at all, and 8 on the control shard's machine during an outage. Each edge's weight is found by iteration, and the shards' statistics travel as JSON, which took 1.1 of those 8.
-4. **Three decodings of each entry**: validation, the merge and history take 6.2 against a limit of 2.6.
-5. **Reads of epochs that have left the cache** cost a whole merge, and can time out a shard.
-6. **Relays in a flood**, where 94% of the bundled edges fall back to their own summaries, and CPU rises 1.8 times.
-7. **The fleet's customers in history.** Every shard stores its own table of them, and these alone exceed a shard's default budget on a 2 TB disk.
-8. **Small items:** `replaceBlob` parses both the new and the stored JSON, 0.3 core-seconds, and `updateSources` classifies each report once for each view, 0.5.
+1. **A loss at a boundary, and a machine without spare cores.** [The journal of the failover](new-leader-work.md#what-is-left) has the causes.
+2. **Planning and key lists.** With real hints a leader plans about 11 times an epoch. The shards' statistics travel as JSON.
+3. **Three decodings of each entry**: validation, the merge and history take 6.2 core-seconds against a limit of 2.6.
+4. **Queries.** 250 a second take about 10 core-seconds of each machine, most of it in HTTP, gRPC and the six calls of each query.
+5. **Relays in a flood**, where 94% of the bundled edges fall back to their own summaries, and CPU rises 1.8 times.
+6. **The fleet's customers in history.** Every shard stores its own table of them, and these alone exceed a shard's default budget on a 2 TB disk.
 
 ## Wrong guesses
 
