@@ -52,6 +52,19 @@ Bounding the bytes by the longest packet would have spared the size fields too. 
 
 A table, its header and its stream are three cache misses in a row, and a table of `global` has few entries. Prefetching two tables ahead lowered history's decoding of 4,000 edges of `global` from 683 and 677 profile units to 588 and 637, in two runs side by side. On `steady`, the regions' sums fell from 312, 314 and 307 ms to 303, 292 and 297, and the live merge did not change measurably.
 
+## Size fields by lookup
+
+Entries with a level above 31 are 5% of `steady` and about 25% of `global`, and each left the decoder's loop. A decoder now retains, for 16 kinds of table, the width of the size field of each level below 256. The loop has no unpredictable branch: the counts of the lowest levels are computed before it, and those of the other entries after each block. Unlike the attempt above, no iteration reads what an earlier one has stored. Validation uses the same lookup, with one line for each range of levels.
+
+The figures are ms for an epoch of 4,000 edges: the sums of the best of nine interleaved runs, in one process.
+
+| | Validation: before | After | Decoding: before | After |
+| --- | --- | --- | --- | --- |
+| `steady` | 65 | 62 | 73 | 76 |
+| `global` | 134 | 110 | 163 | 135 |
+
+Decoded tables have a quarter more `Counts`, since fewer entries share theirs.
+
 ## Still three passes
 
 | Idea | Why it was not built |

@@ -1,6 +1,6 @@
 # The direct path at half the cost
 
-The goal was 0.55 of the CPU and of the memory of 94e35a2e's three members, on `steady`, with no worse freshness. [Segments](segments.md), [decoding once](decode-once.md) and [idle connections](idle-connections.md) have entries of their own.
+The goal was 0.55 of the CPU and of the memory of 94e35a2e's three members, on `steady`, with no worse freshness. [Segments](segments.md), [decoding once](decode-once.md) and [idle connections](idle-connections.md) have entries of their own, and so has a [third attempt](leader-cpu.md), which met the goal for memory.
 
 ## Result: both goals are missed
 
