@@ -42,7 +42,7 @@ These ran at c37efe8e to 9a2284de, and include the runs that failed or were repe
 
 | Record | Runs | Reads | Faults | Compared | Intervals that held |
 | --- | --- | --- | --- | --- | --- |
-| F | 8 | 417,352 | 835 | 175,548 sums | 99.5% of 539,972 |
+| F | 9 | 492,842 | 846 | 204,564 sums | 99.5% of 602,069 |
 | R | 6 | 91,995 | 158, with the moves | 72,771 totals; 1,484 edge-epochs of rows; 2,538 uses of tokens | 99.1% of 714,230 |
 | S | 6 outages of ten minutes | | | 360 of 360 epochs lacked only the site's edges; 110 of 110 totals were exact | 99.4% of 995,714 |
 
@@ -53,7 +53,7 @@ In S, every change, join and new alert took under 5 s. The third site ran on a n
 | R: complete answers divided an interface between its name and a hash | [A bug](bugs/interface-names-of-edge-zero.md), fixed |
 | R: a valid token got 401, and a query by labels 409 | The shard had no catalog yet, or an older one. Both are now 503, or are answered. The first fix covered only the empty catalog, and the same seed failed again. |
 | F, twice with seed 92004: an answer for an epoch an hour ahead named a host that had left | The checker's. Two clocks were an hour ahead, and the catalog had dated the leave by them for about 0.1 s. My first guess was a stale read, until the stored changes showed the correction. [The checker changed](test-changes.md#a-leave-beside-wrong-clocks). |
-| F: a coordinator exited with status 0 | It had a SIGTERM in the second in which a run of `bench/sites` ended. That script's trap also signalled an ended job, whose ID can have been reused. I reproduced the stale ID, but cannot prove that it was this one. |
+| F: a coordinator exited with status 0 | It had a SIGTERM in the second in which a run of `bench/sites` ended. That script's trap also signalled an ended job, whose ID can have been reused. I reproduced the stale ID, but cannot prove that it was this one. The trap is fixed, and the same seed then passed. |
 | S, with 120 edges | No region was wholly in the second site, which the script needs. |
 | R: a list lacked its largest key, and a step its last epoch | The recorder's. The key had 4 packets, and the step was partial and named that time. |
 
