@@ -8,11 +8,11 @@ With 100,000 edges on three machines, the two epochs after a power loss took [8 
 
 The replay of the [third table](where-the-time-goes.md#third-table), with seed 39401, relays, 1% of the edges missing and 500 clients, on the same three 8-core machines throughout. Losses applied in both directions. A machine was cut off and lost power 4 s into an epoch, unless stated. All 21 coordinators were profiled for the next 26 s, in six windows.
 
-Hosts withheld 1 to 40 of a machine's 80 core-seconds, and that changed within a run. **Each variant is one run, and most add several changes, so no row gives one change's own gain.** From the fourth on, the build coarsened history from the first minute, as a 2 TB disk does after half an hour.
+Hosts withheld 1 to 40 of a machine's 80 core-seconds, and that changed within a run. **Each variant is one run, and most add several changes, so no row gives one change's own gain.** From the third row on, the build coarsened history from the first minute, as a 2 TB disk does after half an hour.
 
 ## What the profiles showed
 
-I expected the new leaders' scans to be the cause. They are a tenth of it. The rest is a feedback: one late epoch makes queries several times as costly, and that keeps the next one late. A start under 500 clients showed the same state without any fault, and stayed in it for 13 and 15 epochs.
+I expected the new leaders' scans to be the cause. They are about a tenth of a survivor's CPU. The rest is a feedback: one late epoch makes queries several times as costly, and that keeps the next one late. A start under 500 clients showed the same state without any fault, and stayed in it for 13 and 15 epochs.
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
@@ -54,3 +54,13 @@ Such a read now starts with the leader, adds a member after 2 s, waits out the d
 ## A wrong change
 
 In the run of 100 epochs, the checker got no fresh answer for two epochs after the control shard's machine had returned, although every shard had merged them within 5 s. Did its reads wait at that machine's followers, which reply to polls while they catch up? The first version of the hedge waited for any member that replied.
+
+At 1238d331 only a leader delays the hedge. On three other machines, that machine then lost power and returned twice in 34 epochs, under the 500 clients. No query failed, every total was exact, and no recorded answer lacked a shard. That fits the guess, but one run of the wrong version is no proof of it.
+
+| | First | Second |
+| --- | --- | --- |
+| While it is down | 4.2, 2.4, 1.7, 5.4, 1.7, 1.7, 1.7, 2.2 | 1.7 to 2.0 |
+| While it catches up | 7.9, 3.0, 3.0, 3.7, 1.9, 3.7 | 1.6 to 2.8 |
+| The most that a host withheld, core-seconds | 35 | 31 |
+
+Without a fault those machines took 1.5 to 2.2 s, and the busiest 21 to 25 core-seconds with the clients, against 29 to 40 in the run before. The machines differ more than the builds.

@@ -28,7 +28,7 @@ Three coordinator machines had 4 virtual AMD EPYC cores each, 2 ms from each oth
 
 With a kill, the worst CPU is the new leader's first epoch, which also merges the previous one and restores its planner. The ratio of 1.1 had a disturbed baseline. Of the six epochs over 2 s, four arrived late from the generator. In the other two, of one run, the commit took 2 s.
 
-**The generator needs more cores than it seemed.** With 300 edges on two 4-core machines, every flooded epoch took 2.4 to 4.1 s, all of it before the summaries were sent: each seal of a full table takes about 0.1 s. With 4,000 on six machines, one of which lost 30% to its host, up to 217 edges were `paused` in three of four flooded epochs, in both finished runs.
+**The generator needs more cores than it seemed.** With 300 edges on two 4-core machines, every flooded epoch took 2.4 to 4.1 s, all of it before the summaries were sent: 150 edges sealed their full tables on four cores. With 4,000 on six machines, one of which lost 30% to its host, up to 217 edges were `paused` in three of four flooded epochs, in both finished runs.
 
 ## Real edges against their replay
 
@@ -46,7 +46,7 @@ Planning is over half of the difference: 1.8 to 2.1 core-seconds against 0.2, be
 
 **Relays leave 0.66, 0.68 and 0.66 of the direct bytes**, against a goal of 0.72: 36.4 to 37.4 MB an epoch instead of 55.0, with sample rows. At 100,000 edges, the replay has 0.71. The median freshness was 2.1, 2.1 and 1.7 s with relays, and 1.7, 1.3 and 1.2 s without.
 
-A wrong guess: that three machines could host these edges. They take about 170 core-seconds an epoch, and consecutive slices are uneven, since the last ninth has the small sites, which sample most. 100,000 real edges would take about 600 cores, and were not run.
+A wrong guess: that three machines could host these edges. They take about 200 core-seconds an epoch, and consecutive slices are uneven, since the last ninth has the small sites, which sample most. 100,000 real edges would take several hundred cores, and were not run.
 
 ## Relays at 18,000 edges
 

@@ -234,9 +234,9 @@ One run at 4c958c7d, as in the previous section, with seed 39401 and losses in b
 - **The two epochs over 20 s** were [a wrong change](new-leader-work.md#a-wrong-change). Another client had them after 5.2 and 2.7 s. The next took 9.2 s, just after two leaders had returned.
 - **None of 250,000 queries failed.** The median was 16 ms, the p99 2.0 s and the worst 13 s.
 - **No total was wrong** in the live answers of all 100 epochs. Both measures and both directions were audited in the last 50. The audits of the first 50 ran on too slow a machine, and came after their retention.
-- **Two answers lacked a shard**, each a second after a power loss.
+- **Two of the 100 recorded live answers lacked a shard**, each a second after a power loss.
 
-**Against the goal of 21 core-seconds.** Without clients and polls, the busiest machine took 20 to 24 on an earlier run's machines, and their mean was 19. [Real edges take 1.3 to 1.7 times as much](separate-machines.md#real-edges-against-their-replay), so `global` needs **about 25 to 32**. Relays leave 0.71 of the bytes. 400,000 edges on twelve machines were not run.
+**Against the goal of 21 core-seconds.** Without clients, five epochs of an earlier run took 20 to 24 on the busiest machine, and 20 on average. [Real edges take 1.3 to 1.7 times as much](separate-machines.md#real-edges-against-their-replay), so `global` needs **about 26 to 34** on the average machine. Relays leave 0.71 of the bytes. 400,000 edges on twelve machines were not run.
 
 ## What to attack next
 
