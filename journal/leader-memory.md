@@ -28,6 +28,8 @@ Single runs with real edges on a busy machine, unless a row names another method
 
 ## What failed
 
+**The least allocation of three epochs, after a failover.** It is then a follower's, and a new leader of 16,667 edges spent a fifth of its time on collections. I had measured no failover. A [later change](new-leader-work.md) gives such a leader 60% for four epochs, and the runs above precede it.
+
 **A larger first estimate of the keys.** I took their number to grow with the 0.7th power of the edges, and forgot the third that growth adds. The real processes looked fine, because their summaries arrive in a few large rounds. With the trickle of `bench/merge`, the live heap was:
 
 | Estimate | `steady`, MB | `global`, MB |
