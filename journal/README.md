@@ -119,6 +119,7 @@ Each file records one design decision: the problem, every option with its number
 - [Edges and coordinators on separate machines](separate-machines.md)
 - [The direct path at half the cost](direct-path.md)
 - [Decoding a live summary once](decode-once.md)
+- [The leader's CPU at 4,000 edges: third attempt](leader-cpu.md)
 - [The peak memory of a shard's members](leader-memory.md)
 - [Connections without a goroutine](idle-connections.md)
 - [The relay's process: channels, routes and batches](relay-process.md)
