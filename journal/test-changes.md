@@ -143,4 +143,5 @@ The other 171 covered cases, on alerts, outages, rates and limits, were not read
 
 | Change | Strictness |
 | --- | --- |
-| For 10 s after every shard has a leave that was dated at its arrival, the fault checker lets answers name that edge | Looser for those 10 s, in which an answer that names it is partial. The catalog had ended the edge by the latest clock, an hour ahead, and corrected that two changes later, as [the manual](../docs/fleet.md) states for a removal. The checker allows a removal that whole hour. [The run](final-checks.md) had two answers in between. |
+| For 10 s after every shard has a leave that was dated at its arrival, the fault checker lets answers name that edge | Looser for those 10 s, in which an answer that names it is partial. The catalog had ended the edge by the latest clock, an hour ahead, and corrected that two changes later, as [the manual](../docs/internals/coordinator.md#clocks) states for a removal. The checker allows a removal that whole hour. [The run](final-checks.md) had two answers in between. |
+| A second reader's verdict on that change, model-labelled | The product is right: a late end only names an edge without traffic as missing. The manual did not state it for a leave, and now does. **Looser than needed:** the 10 s also applied if the wrong clocks were behind. They now need a coordinator's clock that was ahead. The scenario `leave-beside-a-clock-that-is-ahead` pins both corrections. If the first shard has that clock, the correction waits for it, which the checker does not allow for: such a run can fail although the product is right. |

@@ -57,7 +57,7 @@ func addScopeFlags(command *cobra.Command) url.Values {
 	command.Flags().BoolFunc("pull", "count from the edges' samples even if a pushed table can answer; --pull=false asks no edge", func(value string) error {
 		return parameterFlag{parameters, "pull"}.Set(value)
 	})
-	addParameterFlag(command, parameters, "source", "", "`rows` counts the stored sample rows even if another source can answer")
+	addParameterFlag(command, parameters, "source", "", "`rows` counts packet fields from the stored sample rows even if another source can answer")
 	setFlagChoices(command, "source", "rows")
 	dimensions := []string{traffic.RegionAttribute, traffic.EdgeAttribute, traffic.InterfaceAttribute}
 	for _, field := range traffic.Fields() {

@@ -947,7 +947,7 @@ components:
     packet_length: {name: packet_length, in: query, description: Counts only the packets of this length or range., schema: {type: string}}
     ttl: {name: ttl, in: query, description: Counts only the packets with this TTL or range., schema: {type: string}}
     interface: {name: interface, in: query, description: Counts only the traffic that crossed an interface of this name. Commas join several., schema: {type: string}}
-    source: {name: source, in: query, description: "`rows` counts the stored sample rows, whatever else can answer. It excludes `pull`. By default they answer what no table holds and no pull reaches, and replace an answer that is wider or covers less.", schema: {type: string, enum: [rows]}}
+    source: {name: source, in: query, description: "`rows` counts the stored sample rows, whatever else can answer, except for the totals of regions, edges, interfaces and labels. It excludes `pull`. By default they answer what no table holds and no pull reaches, and replace an answer that is wider or covers less.", schema: {type: string, enum: [rows]}}
     pull: {name: pull, in: query, description: "`true` counts from the edges' samples even if a pushed table can answer, and `false` asks no edge. By default, a wide answer from a pushed pair is also pulled.", schema: {type: string, enum: ["true", "false"]}}
 
   responses:

@@ -283,7 +283,10 @@ func (i *injector) stepClocks(processes ...*process) {
 	sleepUntilPhase(traffic.EpochDuration / 2)
 	start := time.Now()
 	if len(processes) > 1 && offset.Abs() > traffic.ClockTolerance {
-		defer i.record.beginTwoClockSkew()()
+		defer i.record.beginSkew(&i.record.twoClockSkews)()
+	}
+	if processes[0] != i.host && offset > traffic.ClockTolerance {
+		defer i.record.beginSkew(&i.record.forwardSkews)()
 	}
 	lift := i.imposeConditions(conditions...)
 	time.Sleep(time.Duration(1+i.random.IntN(2)) * traffic.EpochDuration)

@@ -181,9 +181,13 @@ func (i *injector) leaveCluster(host *process, joined *joinedEdge, credentialPat
 	// The edge deletes its credential's file once a shard has the leave.
 	if remaining, _ := filepath.Glob(filepath.Join(filepath.Dir(credentialPath), "*.yaml")); len(remaining) == 0 {
 		i.record.addFault("leave")
-		if i.hasReportedClockOffset(edgeIndex, traffic.EpochAt(end)) || i.record.overlapsTwoClockSkew(end, exitedAt) {
-			// A coordinator dates such a leave at its arrival by the latest clock, and the first shard then corrects that.
-			end, change.correctionDelay = exitedAt, settlingDuration
+		// An edge that has read two wrong clocks doubts its own, even if its last summary did not.
+		if i.hasReportedClockOffset(edgeIndex, traffic.EpochAt(end)) || i.record.overlapsSkew(&i.record.twoClockSkews, end, exitedAt) {
+			// A coordinator dates such a leave at its arrival by the latest clock that it has polled. The first shard corrects one that was ahead.
+			if i.record.overlapsSkew(&i.record.forwardSkews, end.Add(-settlingDuration), exitedAt) {
+				change.correctionDelay = settlingDuration
+			}
+			end = exitedAt
 		}
 		change.lastEpoch = traffic.EpochAt(end.Add(time.Second)) + 1
 	} else {
@@ -209,12 +213,15 @@ func (c *harness) hasReportedClockOffset(edgeIndex int, epoch traffic.Epoch) boo
 	})
 }
 
-// beginTwoClockSkew records that two coordinators' clocks are wrong until the result is called.
-func (r *record) beginTwoClockSkew() (endSkew func()) {
+// clockSkews has the start and end of each time in which some coordinators' clocks were wrong. The end of a present one is zero.
+type clockSkews []*[2]time.Time
+
+// beginSkew adds a time to skews, a field of r, that lasts until the result is called.
+func (r *record) beginSkew(skews *clockSkews) (endSkew func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	skew := &[2]time.Time{time.Now()}
-	r.twoClockSkews = append(r.twoClockSkews, skew)
+	*skews = append(*skews, skew)
 	return func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -222,11 +229,11 @@ func (r *record) beginTwoClockSkew() (endSkew func()) {
 	}
 }
 
-// overlapsTwoClockSkew reports whether an edge may have read two wrong clocks between start and end. It then doubts its own, even if its last summary did not.
-func (r *record) overlapsTwoClockSkew(start, end time.Time) bool {
+// overlapsSkew reports whether one of skews, a field of r, has a time between start and end.
+func (r *record) overlapsSkew(skews *clockSkews, start, end time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.ContainsFunc(r.twoClockSkews, func(skew *[2]time.Time) bool {
+	return slices.ContainsFunc(*skews, func(skew *[2]time.Time) bool {
 		return skew[0].Before(end) && (skew[1].IsZero() || skew[1].After(start))
 	})
 }

@@ -121,8 +121,8 @@ type record struct {
 	isRemoved     map[int]bool
 	regionMoves   []regionMove
 	clockLeads    []clockLead
-	// twoClockSkews has the start and end of each time in which two coordinators' clocks were wrong. The end of a present one is zero.
-	twoClockSkews []*[2]time.Time
+	// In twoClockSkews, two coordinators' clocks were wrong. In forwardSkews, at least one was ahead.
+	twoClockSkews, forwardSkews clockSkews
 	// joins is by edge index.
 	joins map[int]*joinedEdge
 
