@@ -152,7 +152,7 @@ Whole commands on the 4,000-edge cluster above, with process start and the TLS h
 
 The web page's views were usable after 95 to 495 ms in Chromium, on the 4,000-edge demo on one shared machine.
 
-No cluster has run for a day, so the 24-hour figures are from full-size synthetic tables in one process, without HTTP. They are the range of three runs of `go test ./internal/coordinator/history -run - -bench Day -benchtime 5x` on a shared 32-core machine.
+No cluster has run for a day, so the 24-hour figures are from full-size synthetic tables in one process, without HTTP. They are the range of three runs of `go test ./internal/coordinator/storage/history -run - -bench Day -benchtime 5x` on a shared 32-core machine.
 
 | Over 24 hours | Time |
 | --- | --- |

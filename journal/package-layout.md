@@ -25,7 +25,7 @@ Seven packages held a `*member.Member`, and through it the store, the Raft node,
 
 A search for functions that read the store's state twice found five in which that served no purpose: the status, its report, `QueryShard`, a new session, and the download of a customer map. Others read it again after a barrier, a proposal, a call, or a read that retention can overtake. A request can still read it once more in a helper, such as the check of a feature version, which never falls.
 
-Grouping the coordinator's parts into `control`, `storage` and `read` directories was considered and not done. It changes only import paths, in most files of the coordinator, and `test/layout` already checks the direction of the imports.
+The coordinator had 23 parts in one directory. A commit that changes only paths grouped 15 of them under `control`, `storage`, `read`, `ingest` and `alert`, and kept each package's name. One import rule now covers all of `storage`. Merging the packages of a group was not tried, since it would hide the direction of their imports from `test/layout`.
 
 ## Speed
 

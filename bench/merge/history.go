@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/contract"
-	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
-	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/edge/uplink"
 	"github.com/rivermark/sketchmon/internal/lab/dataset"

@@ -8,7 +8,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/apitest"
 	apiserver "github.com/rivermark/sketchmon/internal/api/server"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/stats/signature"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"

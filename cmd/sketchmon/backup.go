@@ -15,9 +15,9 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/coordinator"
-	"github.com/rivermark/sketchmon/internal/coordinator/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 )
 

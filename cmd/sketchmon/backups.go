@@ -12,7 +12,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api/display"
 	"github.com/rivermark/sketchmon/internal/coordinator"
-	"github.com/rivermark/sketchmon/internal/coordinator/backups"
+	"github.com/rivermark/sketchmon/internal/coordinator/control/backups"
 )
 
 func newBackupsCommand() *cobra.Command {

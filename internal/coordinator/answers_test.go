@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"

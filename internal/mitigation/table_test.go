@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/stats/signature"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator"
-	"github.com/rivermark/sketchmon/internal/coordinator/backups"
+	"github.com/rivermark/sketchmon/internal/coordinator/control/backups"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"

@@ -28,11 +28,11 @@ var mutations = []struct {
 	replacements []replacement
 }{
 	{"no deduplication in the store", audit.CountedOnce, "", []string{"kill edges on acknowledgement", "old spools"}, []replacement{
-		{"coordinator/store/summaries.go", "if index.Stored.CheckedAdd(uint32(summary.Edge)) {", "if index.Stored.Add(uint32(summary.Edge)); true {"},
-		{"coordinator/store/summaries.go", "if !index.Stored.Contains(uint32(summary.Edge)) {", "if true {"},
+		{"coordinator/storage/store/summaries.go", "if index.Stored.CheckedAdd(uint32(summary.Edge)) {", "if index.Stored.Add(uint32(summary.Edge)); true {"},
+		{"coordinator/storage/store/summaries.go", "if !index.Stored.Contains(uint32(summary.Edge)) {", "if true {"},
 	}},
 	{"no deduplication in the merge", audit.CountedOnce, "", []string{"kill edges after spooling"}, []replacement{
-		{"coordinator/epochs/cache.go", "coverage.SubtractEdges(index.Stored, entry.added)", "coverage.SubtractEdges(index.Stored, roaring.New())"},
+		{"coordinator/read/epochs/cache.go", "coverage.SubtractEdges(index.Stored, entry.added)", "coverage.SubtractEdges(index.Stored, roaring.New())"},
 		{"stats/aggregate/aggregate.go", "if known.Summary == nil && report.Summary != nil {",
 			"if report.Summary != nil {\nif known.Summary != nil {\nreport.Summary.PacketCount += known.Summary.PacketCount\n}"},
 	}},
@@ -57,13 +57,13 @@ var mutations = []struct {
 		{"stats/summary/header.go", "data = appendUvarints(data, h.LostPackets, h.LostSamples)", "data = appendUvarints(data, 1, h.LostSamples)"},
 	}},
 	{"no mark on an unconfirmed roster", audit.NeverShort, "", []string{"restore a backup"}, []replacement{
-		{"coordinator/router/uncertain.go", "if state.IsRosterUnconfirmed() {", "if false {"},
+		{"coordinator/read/router/uncertain.go", "if state.IsRosterUnconfirmed() {", "if false {"},
 	}},
 	{"no check of history's customer map", audit.NeverShort, "", []string{"replace the customer map across a partition"}, []replacement{
-		{"coordinator/epochs/history.go", "if schema.Customers.Digest != digest {", "if false {"},
+		{"coordinator/read/epochs/history.go", "if schema.Customers.Digest != digest {", "if false {"},
 	}},
 	{"the last epoch's roster for a range", audit.NeverShort, "", []string{"move an edge", "remove edges"}, []replacement{
-		{"coordinator/epochs/rosters.go", "if current.RosterEpoch(epochs.Last) <= epochs.First {", "if true {"},
+		{"coordinator/read/epochs/rosters.go", "if current.RosterEpoch(epochs.Last) <= epochs.First {", "if true {"},
 	}},
 	{"intervals of half the width", audit.ValidBounds, "", []string{"kill the leader"}, []replacement{
 		{"stats/interval/interval.go", "return Interval{s.limitLower(bounds.Lower),",
@@ -96,7 +96,7 @@ var mutations = []struct {
 		{"stats/coverage/source.go", "!edge.HasTraffic(direction)", "(source.HasSummary || !edge.HasTraffic(direction))"},
 	}},
 	{"no mark on a waiting join", audit.NeverShort, "is complete without edge", []string{"join and leave across partitions"}, []replacement{
-		{"coordinator/router/uncertain.go", "if !isCurrent {", "if false {"},
+		{"coordinator/read/router/uncertain.go", "if !isCurrent {", "if false {"},
 		{"stats/coverage/facts.go", "f.Catalog.IsUnconfirmed || slices", "f.Catalog.IsUnconfirmed || false && slices"},
 	}},
 	{"a join from the next epoch", audit.NeverShort, "covers or names edge|is complete without edge", []string{"join and leave", "join and leave"}, []replacement{
@@ -105,7 +105,7 @@ var mutations = []struct {
 	}},
 	{"a leave before the last epoch", audit.NeverShort, "covers or names edge|is complete without edge", []string{"join and leave"}, []replacement{
 		{"coordinator/ingest/join.go", "EndEpoch: lastEpoch + 1}", "EndEpoch: lastEpoch}"},
-		{"coordinator/store/catalog.go", "\tu.state.retainSummaries(change)\n", "\n"},
+		{"coordinator/storage/store/catalog.go", "\tu.state.retainSummaries(change)\n", "\n"},
 		{"catalog/fences.go", "max(fence.FirstEpoch, confirmation.Summaries[fence.Edge].EndEpoch)", "fence.FirstEpoch"},
 	}},
 }

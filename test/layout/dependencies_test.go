@@ -15,7 +15,9 @@ import (
 // A part that holds a member.Member can reach every other part's state, so that its dependencies cannot be read or replaced.
 func TestOnlyWiringNamesMember(t *testing.T) {
 	paths, err := filepath.Glob(moduleRoot + "/internal/coordinator/*/*.go")
-	if err != nil || len(paths) == 0 {
+	testkit.RequireNoError(t, err)
+	nestedPaths, err := filepath.Glob(moduleRoot + "/internal/coordinator/*/*/*.go")
+	if paths = append(paths, nestedPaths...); err != nil || len(nestedPaths) == 0 {
 		t.Fatalf("found %d files in the coordinator's parts: %v", len(paths), err)
 	}
 	fileSet := token.NewFileSet()

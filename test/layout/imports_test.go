@@ -66,7 +66,7 @@ var rules = []struct {
 		reason:    "a coordinator knows an edge only by the ingest protocol, and serves edges of other versions",
 	},
 	{
-		importers: patterns{"/coordinator/store", "/coordinator/history", "/coordinator/rowstore", "/coordinator/replica"},
+		importers: patterns{"/coordinator/storage", "/coordinator/replica"},
 		forbidden: patterns{"/stats/query", "/api"},
 		reason:    "stored data must keep its meaning when queries and the API change",
 	},

@@ -32,7 +32,7 @@ var mutations = map[string][]testkit.Replacement{
 		{"stats/coverage/facts.go", "return shard.IsJoinable != nil &&", "return false &&"},
 	},
 	"a pending join is forgotten": {
-		{"coordinator/store/joins.go", "ListPendingJoins() (joins []PendingJoin) {", "ListPendingJoins() (joins []PendingJoin) {\nreturn nil"},
+		{"coordinator/storage/store/joins.go", "ListPendingJoins() (joins []PendingJoin) {", "ListPendingJoins() (joins []PendingJoin) {\nreturn nil"},
 	},
 	"a refused host is not known": {
 		{"catalog/refusal.go", "if token.IsLeaked() {", "if true {"},
@@ -41,17 +41,17 @@ var mutations = map[string][]testkit.Replacement{
 		{"catalog/join.go", "if start.Epoch < traffic.EpochAt(earliest) ||", "if earliest.IsZero() ||"},
 	},
 	"a removal ignores its date": {
-		{"coordinator/catalogsync/dates.go", "endEpoch := max(first, traffic.EpochAt(correction.AsOf.", "endEpoch := max(first, traffic.EpochAt(now."},
+		{"coordinator/control/catalogsync/dates.go", "endEpoch := max(first, traffic.EpochAt(correction.AsOf.", "endEpoch := max(first, traffic.EpochAt(now."},
 	},
 	"epochs before the backup are complete while the roster is unconfirmed": {
-		{"coordinator/router/uncertain.go", "catalog.NewUnboundedSpan(catalog.ReasonUnconfirmed)",
+		{"coordinator/read/router/uncertain.go", "catalog.NewUnboundedSpan(catalog.ReasonUnconfirmed)",
 			"func() catalog.UncertainSpan { first, _ := state.FindUnconfirmedEpoch(); return catalog.UncertainSpan{FirstEpoch: first, EndEpoch: 1 << 62} }()"},
 	},
 	"a lost join is enrolled again from the backup": {
 		{"api/client/enroll.go", "existing.EdgeID, existing.FirstEpoch", "existing.EdgeID, 0"},
 	},
 	"a shard decides the epochs of another": {
-		{"coordinator/store/summaries.go", "isFenced || owner != shard && owner != catalog.AnyShard", "isFenced && owner != catalog.AnyShard"},
+		{"coordinator/storage/store/summaries.go", "isFenced || owner != shard && owner != catalog.AnyShard", "isFenced && owner != catalog.AnyShard"},
 		{"coordinator/ingest/moves.go", "if owner == s.config.Shard || owner == catalog.AnyShard {", "if true {"},
 	},
 	"an old shard's join tokens are forgotten": {
@@ -59,24 +59,24 @@ var mutations = map[string][]testkit.Replacement{
 		{"catalog/token.go", "return listedShard == shard ||", "return listedShard < 0 ||"},
 	},
 	"summaries expire with the retention": {
-		{"coordinator/store/summaries.go", "if summary.Epoch < s.LateCutoff {", "if summary.Epoch < s.Cutoff {"},
+		{"coordinator/storage/store/summaries.go", "if summary.Epoch < s.LateCutoff {", "if summary.Epoch < s.Cutoff {"},
 	},
 }
 
 // recoveryMutations each remove a part of the activation, the blind spans, the refill or the fences.
 var recoveryMutations = map[string][]testkit.Replacement{
 	"a restored shard is active at once": {
-		{"coordinator/store/recovery.go", `return s.Recovery != nil || s.Retirement != ""`, `return s.Retirement != ""`},
+		{"coordinator/storage/store/recovery.go", `return s.Recovery != nil || s.Retirement != ""`, `return s.Retirement != ""`},
 	},
 	"an activation adopts no log": {
-		{"coordinator/catalogsync/activationplan.go", "if first := p[catalog.FirstShard]; !first.IsRestored {", "if first := p[catalog.FirstShard]; true {"},
-		{"coordinator/catalogsync/activationplan.go", "isCompared := first.IsRestored || leader.IsRestored", "isCompared := false"},
+		{"coordinator/control/catalogsync/activationplan.go", "if first := p[catalog.FirstShard]; !first.IsRestored {", "if first := p[catalog.FirstShard]; true {"},
+		{"coordinator/control/catalogsync/activationplan.go", "isCompared := first.IsRestored || leader.IsRestored", "isCompared := false"},
 	},
 	"an activation needs no intact shard": {
-		{"coordinator/catalogsync/activationplan.go", "err != nil && needsEveryShard {", "err != nil && needsEveryShard && !first.GetIsRestored() {"},
+		{"coordinator/control/catalogsync/activationplan.go", "err != nil && needsEveryShard {", "err != nil && needsEveryShard && !first.GetIsRestored() {"},
 		// The mutant would otherwise panic at the absent shard.
-		{"coordinator/catalogsync/activationplan.go", "slices.MaxFunc(p, ", "slices.MaxFunc(p.listLeaders(), "},
-		{"coordinator/catalogsync/activationplan.go", "for _, other := range p {", "for _, other := range p.listLeaders() {"},
+		{"coordinator/control/catalogsync/activationplan.go", "slices.MaxFunc(p, ", "slices.MaxFunc(p.listLeaders(), "},
+		{"coordinator/control/catalogsync/activationplan.go", "for _, other := range p {", "for _, other := range p.listLeaders() {"},
 	},
 	"a confirmation leaves no blind span": {
 		{"catalog/recovery.go", "if !confirmation.IsNothingLost {", "if false {"},
@@ -100,12 +100,12 @@ var pendingJoinMutations = map[string][]testkit.Replacement{
 var rosterMutations = map[string][]testkit.Replacement{
 	"a merged epoch outlives a late customer map": {
 		{"catalog/closed.go", "max(c.AmendmentVersion(), c.schemaVersion)", "c.AmendmentVersion()"},
-		{"coordinator/history/reader.go", "case s.request.Dimension.HasCustomer() && !r.HasCustomerMap(", "case false && !r.HasCustomerMap("},
+		{"coordinator/storage/history/reader.go", "case s.request.Dimension.HasCustomer() && !r.HasCustomerMap(", "case false && !r.HasCustomerMap("},
 		// The leader would otherwise record that epoch again without a pause, and virtual time would stop.
-		{"coordinator/history/writer.go", "return p.HasCustomerMap != nil &&", "return false &&"},
+		{"coordinator/storage/history/writer.go", "return p.HasCustomerMap != nil &&", "return false &&"},
 	},
 	"a pull ignores the load of missing edges": {
-		{"coordinator/pulling/service.go", "loaded.EstimateLoad = s.epochs.NewLoadEstimator(epoch)", ""},
+		{"coordinator/read/pulling/service.go", "loaded.EstimateLoad = s.epochs.NewLoadEstimator(epoch)", ""},
 	},
 	"a name selects one of its edges": {
 		{"stats/aggregate/roster.go", "return names.repeated[scope.Edge]", "return names.repeated[scope.Edge][max(len(names.repeated[scope.Edge])-1, 0):]"},

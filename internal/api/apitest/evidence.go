@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/lab/attack"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"

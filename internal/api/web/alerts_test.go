@@ -13,7 +13,7 @@ import (
 	apiserver "github.com/rivermark/sketchmon/internal/api/server"
 	"github.com/rivermark/sketchmon/internal/api/web/webtest"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"

@@ -3,7 +3,7 @@ package alert
 import (
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )

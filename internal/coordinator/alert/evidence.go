@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/draw"
 	"github.com/rivermark/sketchmon/internal/stats/query"

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/evidence"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"

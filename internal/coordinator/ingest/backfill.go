@@ -3,8 +3,8 @@ package ingest
 import (
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
-	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/backfill"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )

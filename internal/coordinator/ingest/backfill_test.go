@@ -3,9 +3,9 @@ package ingest
 import (
 	"testing"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
-	"github.com/rivermark/sketchmon/internal/coordinator/feed"
-	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/backfill"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/feed"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/edgerpc"
 	"github.com/rivermark/sketchmon/internal/relaylink"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/pki"

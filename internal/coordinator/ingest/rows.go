@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/edgerpc"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 	"github.com/rivermark/sketchmon/proto/rowpb"

@@ -19,10 +19,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
-	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/backfill"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/edgerpc"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
-	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/relaylink"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/backfill"
-	"github.com/rivermark/sketchmon/internal/coordinator/edgerpc"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/backfill"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/edgerpc"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/coordinator/history"
-	"github.com/rivermark/sketchmon/internal/coordinator/rowstore"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/rowstore"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 

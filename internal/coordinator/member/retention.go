@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 )
 
 // DefaultRetention is Retention.Summaries of a coordinator that has never had another.

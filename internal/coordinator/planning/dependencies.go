@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
-	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/coordinator/epochs"
+	"github.com/rivermark/sketchmon/internal/coordinator/read/epochs"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/listplanner"

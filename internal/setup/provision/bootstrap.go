@@ -12,10 +12,10 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
-	"github.com/rivermark/sketchmon/internal/coordinator/backups"
+	"github.com/rivermark/sketchmon/internal/coordinator/control/backups"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
-	"github.com/rivermark/sketchmon/internal/coordinator/store"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 )
 
 // This file creates a cluster in two steps, for a platform that gives each coordinator secrets and an empty volume.
