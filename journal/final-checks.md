@@ -57,6 +57,17 @@ In S, every change, join and new alert took under 5 s. The third site ran on a n
 | S, with 120 edges | No region was wholly in the second site, which the script needs. |
 | R: a list lacked its largest key, and a step its last epoch | The recorder's. The key had 4 packets, and the step was partial and named that time. |
 
+### The repeat after the last change
+
+At 6d337208, with new seeds and beside a run of CI, eight of nine parts passed.
+
+| Part | Recorded | Result |
+| --- | --- | --- |
+| `test/faults`: two campaigns, recoveries and the rolling upgrade | 183,628 reads, 277 faults and 77,274 sums; 99.4% of 326,903 intervals held | Passed |
+| The separate recorder, twice | 30,552 reads, 54 faults and moves, and 24,689 exact totals; 99.2% of 245,500 intervals held | **Seed 93006 failed**, for [an open bug](bugs/largest-weight-after-a-recovery.md) |
+| Three outages of a site, of 60 s each | 18 of 18 epochs lacked only that site's edges | Passed |
+| Released data, and the upgrade of a capturing edge | 17 and 19 cases | Passed |
+
 ## Version 0.4
 
 They ran together at 4970241b, at load averages of 100 to 170, unless another commit is named.

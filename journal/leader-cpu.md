@@ -76,6 +76,16 @@ The host starved the two runs in italics. In that of the new code up to 2,868 ed
 
 The step from 0.82 to 0.73 is not a gain of these changes: the release's own runs differ by 40%, and the new code's times are those of the second attempt.
 
+The same comparison at 6d337208, after the fixes for a new leader, with seed 9811:
+
+| 4,000 edges | 94e35a2e | Direct | Ratio of the means |
+| --- | --- | --- | --- |
+| Three members, ms an epoch | 3,659; 3,186; 2,707 | 2,751; 2,528; 2,542 | **0.82, missed** |
+| The leader's ms | 2,335; 2,210; 1,845 | 2,100; 1,843; 1,853 | 0.91 |
+| Three members' peak, MiB | 2,179; 2,240; 2,194 | 1,000; 1,034; 1,043 | **0.47, met** |
+| Median freshness, s | 0.86; 0.80; 0.70 | 0.75; 0.69; 0.70 | |
+| Worst freshness, s | 0.98; 0.85; 0.84 | 0.94; 0.75; 0.77 | |
+
 ## What failed
 
 - **Profile-guided optimization,** from the profiles of all three members. `bench/merge` took 204 and 278 ms for the merge against 199 and 250, and 331 and 341 for history against 291 and 364. The hot loops are already inlined by hand, and a build took two minutes.
