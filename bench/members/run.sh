@@ -9,7 +9,7 @@ binary=$1 edge_count=$2
 shift 2
 warmup_count=${WARMUP_EPOCHS:-2} epoch_count=6
 directory=$(mktemp -d)
-TMPDIR=$directory "$binary" bench --edges "$edge_count" --warmup $warmup_count --epochs $((epoch_count + 1)) --interval-epochs 0 "$@" >"$directory/figures.txt" &
+TMPDIR=$directory "$binary" bench --edges "$edge_count" --warmup "$warmup_count" --epochs $((epoch_count + 1)) --interval-epochs 0 "$@" >"$directory/figures.txt" &
 bench_pid=$!
 spools=$(mktemp -d -p "${SPOOL_DIRECTORY:-$directory}")
 trap 'kill $bench_pid 2>/dev/null || true; wait; rm -rf "$directory" "$spools"' EXIT
