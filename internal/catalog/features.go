@@ -11,13 +11,15 @@ const (
 	SecondFeatureVersion = 2
 	// ThirdFeatureVersion is that of release 94e35a2e.
 	ThirdFeatureVersion = 3
-	// FourthFeatureVersion is that of this release.
+	// FourthFeatureVersion is that of release 069217c1.
 	FourthFeatureVersion = 4
+	// FifthFeatureVersion is that of this release.
+	FifthFeatureVersion = 5
 	// OldestServedFeatureVersion is the lowest at which a shard or a catalog takes any command but the one that raises it.
 	// Only code that applies a stored command or change checks for a lower one.
 	OldestServedFeatureVersion = ThirdFeatureVersion
 	// FeatureVersion is the highest that this release supports. A check for one feature names that feature's version instead.
-	FeatureVersion = FourthFeatureVersion
+	FeatureVersion = FifthFeatureVersion
 )
 
 // FeatureVersion returns a version that every shard has reached.

@@ -25,15 +25,17 @@ func (s *Syncer) raiseFeatureVersions(ctx context.Context) error {
 	}
 	if current.FeatureVersion() < catalog.ThirdFeatureVersion {
 		version = min(version, catalog.ThirdFeatureVersion) // unifyDates needs that.
-	} else if err := s.unifyDates(ctx, current); err != nil {
-		return err
+	} else if current.FeatureVersion() == catalog.ThirdFeatureVersion {
+		if err := s.unifyDates(ctx, current); err != nil {
+			return err
+		}
 	}
 	_, err := s.commitChange(ctx, 0, func(current *catalog.Catalog) (catalog.Change, error) {
 		if min(version, s.features.FindCommonFeatureVersion(current)) <= current.FeatureVersion() {
 			return catalog.Change{}, nil
 		}
 		change := catalog.Change{FeatureVersion: version}
-		if version >= catalog.FourthFeatureVersion {
+		if current.FeatureVersion() < catalog.FourthFeatureVersion && version >= catalog.FourthFeatureVersion {
 			if err := s.checkNoDelayedEnds(ctx, current); err != nil {
 				return catalog.Change{}, err
 			}
