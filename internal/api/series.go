@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
@@ -191,7 +191,7 @@ type seriesStep struct {
 // BuildSeries implements Backend.Series. It fails if the scope has no edge in any step that is retained, nor by request.HasEdges.
 func (s SeriesSource) BuildSeries(ctx context.Context, request SeriesRequest) (Series, error) {
 	steps := s.listSteps(request)
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := parallel.NewGroup(ctx)
 	group.SetLimit(s.Concurrency)
 	for index := range steps {
 		step := &steps[index]

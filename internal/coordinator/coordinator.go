@@ -33,6 +33,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/network"
+	"github.com/rivermark/sketchmon/internal/panicguard"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -77,6 +78,8 @@ type coordinator struct {
 	ingest   *ingest.Server
 	alerts   *alert.Manager
 	handlers handlers
+	// guardReads is the result of newReadInterceptor.
+	guardReads grpc.UnaryServerInterceptor
 	// loops run in the background, each until its context ends.
 	loops []func(context.Context)
 }
@@ -201,7 +204,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Name: self.Name, Shard: self.Shard, Store: self.Store, Replica: self.Node,
 		Clock: self, Log: self, Tasks: self, Peers: self, Reports: self, Membership: self, Features: self, Activity: self,
 		Router: reads, Epochs: shardEpochs, Syncer: syncer, Customers: customers, Relay: edges.Relay,
-		Databases: databases, Dial: options.Dial, PageURL: config.APIURL(),
+		Databases: databases, Dial: options.Dial, PageURL: config.APIURL(), Panics: panicguard.New("alerts", self.Logger, registry),
 	})
 	parts := handlers{
 		Router:       reads,
@@ -216,15 +219,17 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 			Authority: string(secrets.authority), Query: reads.Query, ReadAlerts: alerts.Manager.State,
 		}),
 	}
-	self.Local = peer.NewLocalTransport(peerServer{handlers: parts})
+	guardReads := newReadInterceptor(panicguard.New("peer", self.Logger, registry))
+	self.Local = peer.NewLocalTransport(peerServer{handlers: parts}, guardReads)
 	return &coordinator{
-		config:   config,
-		secrets:  secrets,
-		registry: registry,
-		member:   self,
-		ingest:   edges,
-		alerts:   alerts.Manager,
-		handlers: parts,
+		config:     config,
+		secrets:    secrets,
+		registry:   registry,
+		member:     self,
+		ingest:     edges,
+		alerts:     alerts.Manager,
+		handlers:   parts,
+		guardReads: guardReads,
 		loops: []func(context.Context){
 			self.PollMembers,
 			func(ctx context.Context) { self.PlaceLeader(ctx, edges) },

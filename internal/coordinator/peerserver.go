@@ -2,12 +2,34 @@ package coordinator
 
 import (
 	"context"
+	"regexp"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
+	"github.com/rivermark/sketchmon/internal/panicguard"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
+
+// readMethodPattern matches the methods of peerpb.Coordinator that only read.
+var readMethodPattern = regexp.MustCompile(`/(Query|Select|Export|Draw|ForwardPulls|Read|List|Explain|Compare)\w*$`)
+
+// newReadInterceptor returns the interceptor that turns the panic of a peer's read into its error.
+// Any other call may have left a change half made, so its panic ends the process.
+func newReadInterceptor(panics *panicguard.Guard) grpc.UnaryServerInterceptor {
+	isRead := map[string]bool{}
+	for _, method := range peerpb.Coordinator_ServiceDesc.Methods {
+		name := "/" + peerpb.Coordinator_ServiceDesc.ServiceName + "/" + method.MethodName
+		isRead[name] = readMethodPattern.MatchString(name)
+	}
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+		if isRead[info.FullMethod] {
+			defer panics.Recover(&err)
+		}
+		return handler(ctx, request)
+	}
+}
 
 // peerServer implements peerpb.CoordinatorServer. It adapts the handlers whose types peercall declares, and inherits the others.
 type peerServer struct {

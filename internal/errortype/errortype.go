@@ -21,6 +21,8 @@ var (
 	ErrConflict = errors.New("conflict")
 	// ErrUnavailable indicates that another coordinator, or a later call, may succeed (HTTP 503).
 	ErrUnavailable = errors.New("unavailable")
+	// ErrPanicked indicates a bug that has ended a read. Any coordinator would repeat it, so no other is asked (HTTP 500).
+	ErrPanicked = errors.New("a bug in sketchmon has ended this read; the coordinator's log has the stack of the panic")
 )
 
 // The causes of ErrUnavailable. Each wraps it.
@@ -70,6 +72,7 @@ var problemTypes = []struct {
 	status   int
 	uri      string
 }{
+	{ErrPanicked, http.StatusInternalServerError, problemTypePrefix + "panicked"},
 	{ErrPullLimited, http.StatusTooManyRequests, problemTypePrefix + "pull_limited"},
 	{ErrShardUnconfirmed, http.StatusServiceUnavailable, problemTypePrefix + "shard_unconfirmed"},
 	{ErrNoQuorum, http.StatusServiceUnavailable, problemTypePrefix + "no_quorum"},

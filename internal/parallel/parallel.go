@@ -25,14 +25,15 @@ func RunLimited(task func()) {
 }
 
 // Run calls task with each index below taskCount, and returns when all calls have. The
-// calling goroutine takes part, so Run never waits behind RunLimited.
+// calling goroutine takes part, so Run never waits behind RunLimited. It treats a panic as WaitGroup does.
 func Run(taskCount int, task func(index int)) {
 	var nextIndex atomic.Int64
 	var unfinished sync.WaitGroup
 	unfinished.Add(taskCount)
+	var first firstPanic
 	runTasks := func() {
 		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
-			task(index)
+			_ = first.runTask(func() error { task(index); return nil })
 			unfinished.Done()
 		}
 	}
@@ -41,4 +42,5 @@ func Run(taskCount int, task func(index int)) {
 	}
 	runTasks()
 	unfinished.Wait()
+	first.repeatPanic()
 }

@@ -159,7 +159,8 @@ func joinFailures(failures []error) error {
 func isFinal(err error) bool {
 	problem, ok := errors.AsType[*errortype.Problem](err)
 	return ok && problem.Status != http.StatusTooManyRequests &&
-		(problem.Status < http.StatusInternalServerError || problem.Status == http.StatusNotImplemented || errors.Is(problem, errortype.ErrShardUnconfirmed))
+		(problem.Status < http.StatusInternalServerError || problem.Status == http.StatusNotImplemented ||
+			errors.Is(problem, errortype.ErrShardUnconfirmed) || errors.Is(problem, errortype.ErrPanicked))
 }
 
 // limitPhases returns a context for one request, in which the handshakes and the reply each have timeout. The name

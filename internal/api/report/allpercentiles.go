@@ -4,13 +4,13 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
@@ -88,7 +88,7 @@ func (s *percentileSteps) rankDense(names []string) {
 	}
 	results := make([]PercentileResult, len(names))
 	var nextOffset atomic.Int64
-	var workers sync.WaitGroup
+	var workers parallel.WaitGroup
 	for range max(runtime.GOMAXPROCS(0)-1, 1) {
 		workers.Go(func() {
 			ranker := interval.NewRanker(scopes, s.isGap, s.rank)

@@ -7,9 +7,8 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -176,7 +175,7 @@ func countCandidates(ctx context.Context, backend api.Backend, period, baseline 
 	if len(candidates) == 0 {
 		return rankings, nil
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := parallel.NewGroup(ctx)
 	if rankings.period.IsPulled || rankings.baseline.IsPulled {
 		group.SetLimit(1) // Under load, a client can wait for only one pull at a time.
 	}

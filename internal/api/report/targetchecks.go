@@ -9,10 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -52,7 +51,7 @@ func (t targetChecker) checkEdges(ctx context.Context, check *Check) error {
 		regions = regions[:min(len(regions), regionBatchSize)]
 	}
 	loads, relativeErrors := make([][]api.EdgeLoad, len(regions)), make([]float64, len(regions))
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := parallel.NewGroup(ctx)
 	group.SetLimit(verdictConcurrency)
 	for index, region := range regions {
 		group.Go(func() (err error) {
@@ -118,7 +117,7 @@ func (t targetChecker) findEdgeError(ctx context.Context, region string, edges [
 // checkScopes adds up to limit keys of each of scopes, in each dimension, to check.
 func (t targetChecker) checkScopes(ctx context.Context, check *Check, scopes []aggregate.Scope, limit int) error {
 	answers := make([]*query.Answer, len(scopes)*len(t.dimensions))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := parallel.NewGroup(ctx)
 	group.SetLimit(verdictConcurrency)
 	for index := range answers {
 		request := t.base

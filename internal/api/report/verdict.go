@@ -5,10 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -136,7 +135,7 @@ func CheckEpoch(ctx context.Context, backend api.Backend, fleet api.FleetView, o
 		steps = append(steps, checker.listSteps(agreed)...)
 	}
 	checks := make([][]Check, len(steps))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := parallel.NewGroup(ctx)
 	for index, step := range steps {
 		group.Go(func() (err error) {
 			checks[index], err = step(ctx)

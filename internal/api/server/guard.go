@@ -1,15 +1,18 @@
 package server
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/panicguard"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 )
@@ -40,6 +43,7 @@ type guard struct {
 	anonymousReads   bool
 	readRate         *rate.Limiter
 	lacksConnections func() bool
+	panics           *panicguard.Guard
 }
 
 func newGuard(options Options) *guard {
@@ -52,11 +56,13 @@ func newGuard(options Options) *guard {
 		anonymousReads:   options.AnonymousReads,
 		readRate:         rate.NewLimiter(maxReadsPerSecond, maxOpenReadCount),
 		lacksConnections: options.LacksConnections,
+		panics:           panicguard.New("api", options.Logger, cmp.Or(options.Registry, prometheus.NewRegistry())),
 	}
 }
 
-// admit calls serve unless r is a read beyond the limits of queue.
-func (g *guard) admit(r *http.Request, required role, queue *readQueue, serve func(*http.Request) error) error {
+// admit calls serve unless r is a read beyond the limits of queue. It returns a panic of serve as an error.
+func (g *guard) admit(r *http.Request, required role, queue *readQueue, serve func(*http.Request) error) (err error) {
+	defer g.panics.Recover(&err)
 	if required != roleRead {
 		return serve(r)
 	}

@@ -7,13 +7,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -99,6 +99,7 @@ func convertBool(value bool) float64 {
 func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
+	defer c.guard.panics.Recover(new(error)) // The scrape keeps the other metrics.
 	ctx, cancel := context.WithTimeout(query.WithLayer(context.Background(), c.layer), scrapeTimeout)
 	defer cancel()
 	status, err := c.Backend.Status(ctx, api.StatusOptions{OmitShards: true, OmitAllocation: true})
@@ -116,10 +117,10 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		writePlan(metrics, planned)
 	}
 	// The absence of the alerts' metrics reports an outage of the first shard, so no other shard may delay them.
-	var group sync.WaitGroup
+	var group parallel.WaitGroup
 	group.Go(func() { c.writeAlerts(ctx, metrics) })
+	defer group.Wait()
 	c.writeAnswers(ctx, metrics, status.Dimensions)
-	group.Wait()
 }
 
 func writePlan(w gaugeWriter, status api.Status) {

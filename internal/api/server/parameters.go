@@ -61,6 +61,9 @@ func decodeRequest(parameters url.Values) (query.Request, error) {
 		return request, newBadRequest("a prefix length needs dimension %s or %s, not %s", traffic.SrcPrefix, traffic.DstAddr, request.NameDimension())
 	}
 	var err error
+	if err = request.CheckKeyLengths(); err != nil {
+		return request, err
+	}
 	if request.Epoch, err = parseEpoch(parameters); err != nil {
 		return request, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/panicguard"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -50,6 +51,8 @@ type Dependencies struct {
 	ReadClock func() time.Time
 	// PageURL is the base of the links that Alertmanager gets.
 	PageURL string
+	// Panics, unless nil, turns a panic of a query or an evaluation into the error of its rule.
+	Panics *panicguard.Guard
 }
 
 // Manager runs the evaluation of rules. Any coordinator can read the state and call Configure, concurrently. Only the leader writes.
@@ -101,7 +104,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 		return m.Feed.ListRevisions(ctx, traffic.EpochAt(now)-lateEpochCount, traffic.EpochAt(now))
 	})
 	return m.takeStep(ctx, m.Querier, now, func(state *storedState, sources []source) {
-		inputs := stepInputs{now: now, rulesChangedAt: m.compiledAt, sources: sources, attempts: m.lateAttempts, startBudget: startLateBudget}
+		inputs := stepInputs{now: now, rulesChangedAt: m.compiledAt, sources: sources, attempts: m.lateAttempts, startBudget: startLateBudget, panics: m.Panics}
 		if len(state.Rules) > 0 {
 			inputs.revisions, inputs.minutes = listRevisions(), m.Feed.ListMinutes()
 		}

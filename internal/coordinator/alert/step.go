@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
+	"github.com/rivermark/sketchmon/internal/panicguard"
 	"github.com/rivermark/sketchmon/internal/stats/baseline"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -29,6 +30,7 @@ type stepInputs struct {
 	attempts lateAttempts
 	// startBudget returns a function that reports whether there is time for a further late epoch or minute.
 	startBudget func() (hasTime func() bool)
+	panics      *panicguard.Guard
 }
 
 // source has the answers of one rule in one step. Which are needed depends on earlier ones, so the evaluation asks for each.
@@ -70,7 +72,7 @@ func (s *storedState) evaluate(ctx context.Context, inputs stepInputs) {
 	for index, rule := range s.Rules {
 		evaluators[index] = newEvaluator(s, rule, inputs.sources[index])
 		var epoch traffic.Epoch
-		epoch, errs[index] = evaluators[index].evaluateRule(ctx, now)
+		errs[index] = inputs.panics.Run(func() (err error) { epoch, err = evaluators[index].evaluateRule(ctx, now); return err })
 		evaluatedCounts[epoch]++
 		hasEdges = hasEdges || !errors.Is(errs[index], query.ErrEmptyScope)
 	}
@@ -80,16 +82,20 @@ func (s *storedState) evaluate(ctx context.Context, inputs stepInputs) {
 	if sum := inputs.revisions[newest].sumRevisions(); evaluatedCounts[newest] == len(s.Rules) && sum > s.Revisions[newest] {
 		s.raiseRevision(newest, inputs.revisions[newest], sum)
 	}
+	var lateErr error
 	if newest == previousEpoch {
 		// While no rule has an edge, none evaluates a newer epoch, but the last edges may have left some unevaluated.
 		if !hasEdges {
 			newest = max(newest, traffic.EpochAt(now.Add(-emptyFleetTimeout)))
 		}
-		s.evaluateLate(ctx, evaluators, newest, inputs)
-		s.evaluateMinutes(ctx, evaluators, inputs)
+		lateErr = inputs.panics.Run(func() error {
+			s.evaluateLate(ctx, evaluators, newest, inputs)
+			s.evaluateMinutes(ctx, evaluators, inputs)
+			return nil
+		})
 	}
 	for index, e := range evaluators {
-		e.recordError(errs[index], inputs)
+		e.recordError(cmp.Or(errs[index], lateErr), inputs)
 	}
 }
 

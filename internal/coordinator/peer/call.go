@@ -39,8 +39,8 @@ func (Transport) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.Ca
 }
 
 // NewLocalTransport calls the handlers of server directly. Messages are shared with the
-// handler and not encoded, so neither side may modify them.
-func NewLocalTransport(server peerpb.CoordinatorServer) Transport {
+// handler and not encoded, so neither side may modify them. interceptor may be nil.
+func NewLocalTransport(server peerpb.CoordinatorServer, interceptor grpc.UnaryServerInterceptor) Transport {
 	handlers := map[string]grpc.MethodHandler{}
 	for _, method := range peerpb.Coordinator_ServiceDesc.Methods {
 		handlers[method.MethodName] = method.Handler
@@ -50,7 +50,7 @@ func NewLocalTransport(server peerpb.CoordinatorServer) Transport {
 			shareFields(empty.(proto.Message), request)
 			return nil
 		}
-		result, err := handlers[path.Base(method)](server, ctx, decode, nil)
+		result, err := handlers[path.Base(method)](server, ctx, decode, interceptor)
 		if err == nil {
 			shareFields(reply, result.(proto.Message))
 		}

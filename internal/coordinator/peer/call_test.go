@@ -96,7 +96,7 @@ func TestErrorsRetainSentinelAndMessage(t *testing.T) {
 	pool := newTestPool(t)
 	for _, expected := range sentinels {
 		handler := func(context.Context, string) (uint64, error) { return 0, fmt.Errorf("cause: %w", expected) }
-		for _, transport := range []Transport{pool.NewTransport(startServer(t, handler)), NewLocalTransport(testServer{handler: handler})} {
+		for _, transport := range []Transport{pool.NewTransport(startServer(t, handler)), NewLocalTransport(testServer{handler: handler}, nil)} {
 			_, actual := NewClient(transport).ReadBlob(t.Context(), &peerpb.BlobName{})
 			for _, sentinel := range sentinels {
 				if errors.Is(actual, sentinel) != (sentinel == expected) || actual.Error() != "cause: "+expected.Error() { //nolint:errorlint // It compares list elements.

@@ -37,7 +37,7 @@ func TestCallCarriesValuesAndErrors(t *testing.T) {
 		}
 		return expectedReply, handlerErr
 	}}
-	client := peer.NewClient(peer.NewLocalTransport(server))
+	client := peer.NewClient(peer.NewLocalTransport(server, nil))
 	if actual, err := CommitMove.Call(t.Context(), client, change); err != nil || !reflect.DeepEqual(actual, expectedReply) {
 		t.Errorf("Call() = %+v, %v, expected %+v", actual, err, expectedReply)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
@@ -85,7 +86,7 @@ func (p *Service) fetchProposals(ctx context.Context, current *catalog.Catalog, 
 	defer cancel()
 	proposals := map[string][]byte{}
 	var mutex sync.Mutex
-	var group sync.WaitGroup
+	var group parallel.WaitGroup
 	for shard, edgeCount := range p.countLayerEdges(current) {
 		if shard != p.shard && edgeCount > 0 {
 			group.Go(func() {

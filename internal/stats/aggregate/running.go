@@ -43,6 +43,21 @@ func (a *Aggregate) updateCache(cache *viewCache, id viewID, revision uint64, ne
 	if cache.hasReached(revision, needsRunning) {
 		return nil
 	}
+	// A panic must not leave sources that the sums lack.
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			cache.sources = nil
+			cache.takeRunning()
+		}
+	}()
+	err := a.addNewSources(cache, id, needsRunning)
+	hasReturned = true
+	return err
+}
+
+// addNewSources brings cache to the current revision. The caller holds cache.mutex.
+func (a *Aggregate) addNewSources(cache *viewCache, id viewID, needsRunning bool) error {
 	previous, summedCount := cache.sources, 0
 	if previous != nil {
 		summedCount = len(previous.tables)

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -58,14 +59,22 @@ type Table struct {
 	regrouped regroupCache
 }
 
-// lazy is a value that is computed at most once.
+// lazy is a value that is computed once. After a panic it is computed again, where a sync.Once would leave the zero value.
 type lazy[T any] struct {
-	once  sync.Once
-	value T
+	mutex      sync.Mutex
+	isComputed atomic.Bool
+	value      T
 }
 
 func (l *lazy[T]) get(compute func() T) T {
-	l.once.Do(func() { l.value = compute() })
+	if !l.isComputed.Load() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if !l.isComputed.Load() {
+			l.value = compute()
+			l.isComputed.Store(true)
+		}
+	}
 	return l.value
 }
 

@@ -9,8 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -89,7 +88,7 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	slot, limit := FindSlot(epoch), epoch.Start().Add(-lag)
 	windows := make([]window, recentWindowCount+dayCount*daySlotCount)
 	recent, daySlots := windows[:recentWindowCount], windows[recentWindowCount:]
-	var group errgroup.Group
+	var group parallel.Group
 	startRead := func(result *window, start time.Time, length time.Duration) {
 		group.Go(func() (err error) {
 			*result, err = readWindow(ctx, querier, request, start, start.Add(length), limit)

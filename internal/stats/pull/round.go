@@ -7,9 +7,9 @@ import (
 	"sort"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -164,7 +164,7 @@ func (e *edgeState) buildRequest(totalPackets float64, keyCount int) *querypb.Pu
 
 // Merge validates and sums the replies. An invalid reply makes its edge missing.
 func (r *Round) Merge() error {
-	var group errgroup.Group
+	var group parallel.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	const callsPerTask = 64
 	for calls := range slices.Chunk(r.Calls, callsPerTask) {

@@ -55,8 +55,7 @@ func (r Request) extractAddressMask() (mask traffic.AddressMask, _ Request, _ er
 // appendPrefixLengths turns the dst_addr of each key of answer, which was counted under mask, into its prefix.
 func appendPrefixLengths(answer *Answer, mask traffic.AddressMask) {
 	index := slices.Index(answer.Dimension.Fields(), traffic.DstAddr.Fields()[0])
-	for position := 0; position < len(answer.Results) && mask != (traffic.AddressMask{}); position++ {
-		result := &answer.Results[position]
+	for result := range answer.ScanResults {
 		texts, _ := answer.Dimension.SplitKey(result.Key) // The answer has formatted it.
 		address, err := netip.ParseAddr(texts[index])
 		hostBits := mask.IPv6HostBits
@@ -77,7 +76,7 @@ func CountPrefixes(request Request, count func(mask traffic.AddressMask, request
 		return nil, err
 	}
 	answer, err := count(mask, request)
-	if err == nil {
+	if err == nil && mask != (traffic.AddressMask{}) {
 		appendPrefixLengths(answer, mask)
 	}
 	return answer, err

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -85,9 +86,9 @@ func (p *part) mayHideJoins(region string, last traffic.Epoch) bool {
 }
 
 // queryParts sends request to every shard that has not failed. It fails if no shard is
-// reachable, or one has other databases.
+// reachable, or one has other databases or has panicked.
 func queryParts(ctx context.Context, parts []*part, request *ShardRequest) error {
-	var group sync.WaitGroup
+	var group parallel.WaitGroup
 	for _, p := range parts {
 		switch {
 		case p.reason != "":
@@ -98,7 +99,9 @@ func queryParts(ctx context.Context, parts []*part, request *ShardRequest) error
 		}
 	}
 	group.Wait()
-	if index := slices.IndexFunc(parts, func(p *part) bool { return errors.Is(p.err, ErrDatabaseMismatch) }); index >= 0 {
+	if index := slices.IndexFunc(parts, func(p *part) bool {
+		return errors.Is(p.err, ErrDatabaseMismatch) || errors.Is(p.err, errortype.ErrPanicked)
+	}); index >= 0 {
 		return parts[index].err
 	}
 	if len(parts) == 0 || slices.ContainsFunc(parts, func(p *part) bool { return p.err == nil }) {

@@ -98,3 +98,18 @@ func ParseCustomerID(dimension traffic.Dimension, text string, customers *custom
 	}
 	return uint32(ranges[index].First.Low)
 }
+
+// maxKeyPartBytes is the longest customer name, and its separator. It also holds the name of a region or an edge.
+const maxKeyPartBytes = customer.MaxNameBytes + 1
+
+// CheckKeyLengths refuses a key of r that is longer than any valid one. A reply repeats each key for every point and region.
+func (r *Request) CheckKeyLengths() error {
+	dimension := r.NameDimension().String()
+	maxBytes := maxKeyPartBytes * (strings.Count(dimension, traffic.FieldSeparator) + 1)
+	for _, key := range r.Keys {
+		if len(key)-2*strings.Count(key, "%2B") > maxBytes { // See Grouping.EscapeName.
+			return fmt.Errorf("%w: the key that starts with %.40q has %d bytes, and a key of %s has at most %d", ErrInvalidKey, key, len(key), dimension, maxBytes)
+		}
+	}
+	return nil
+}

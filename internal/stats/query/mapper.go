@@ -26,7 +26,7 @@ type derivingMapper struct {
 	// boundsSplitPrefixes is that of the Derivation.
 	boundsSplitPrefixes bool
 	// values has the fields of the current key, by ID.
-	values [traffic.SrcCountry + 1]traffic.Value
+	values []traffic.Value
 }
 
 type fieldCursor struct {
@@ -48,6 +48,7 @@ func (r *ShardRequest) deriveTable(base *aggregate.Table) *aggregate.Table {
 		baseDictionary: base.Dictionary,
 		dictionary:     traffic.Dictionary{},
 		indexes:        map[traffic.Key]int{},
+		values:         make([]traffic.Value, traffic.Fields()[len(traffic.Fields())-1].ID+1),
 		hasRuns:        r.Dimension.IsPushable() && computeFieldMask(d.Dimension)&(1<<traffic.SrcPrefix) == 0,
 	}
 	mapper.boundsSplitPrefixes = d.BoundsSplitPrefixes
@@ -216,11 +217,11 @@ func (r *ShardRequest) listStoredRanges() (keys []traffic.KeyRange) {
 	return append(keys, absentKeys) // No keys at all would select a ranking.
 }
 
-// listValues returns the values of field in r.Keys if their dimension has it, and otherwise in its condition, if any.
+// listValues returns the values of field in r.Keys if they restrict it, and otherwise in its condition, if any.
 func (r *ShardRequest) listValues(field traffic.Dimension) (values []traffic.ValueRange) {
 	dimension := r.Derivation.Dimension
 	index := slices.Index(dimension.Fields(), field.Fields()[0])
-	if index < 0 {
+	if index < 0 || slices.Contains(r.Keys, everyKey) {
 		if condition, exists := r.Derivation.findCondition(field); exists {
 			values = append(values, traffic.NewValueRange(condition.First, condition.Last))
 		}

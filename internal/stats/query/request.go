@@ -186,6 +186,21 @@ type Answer struct {
 	IsRounded bool `json:"rounded,omitempty"`
 }
 
+// ScanResults yields each of Results, and then those of Regions.
+func (a *Answer) ScanResults(yield func(*Result) bool) {
+	for index := -1; index < len(a.Regions); index++ {
+		results := a.Results
+		if index >= 0 {
+			results = a.Regions[index].Results
+		}
+		for position := range results {
+			if !yield(&results[position]) {
+				return
+			}
+		}
+	}
+}
+
 // Target is the contract's target for the scope of an Answer.
 type Target struct {
 	RelativeError float64 `json:"relative_error"`

@@ -2,11 +2,14 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -55,8 +58,9 @@ func (e *Engine) SelectKeys(ctx context.Context, request ShardRequest, minRevisi
 	results := c.selecting.DoChan(fmt.Sprintf("%#v", id), func() (any, error) {
 		ctx, cancel := context.WithTimeout(querybudget.Detach(context.WithoutCancel(ctx)), selectionTimeout)
 		defer cancel()
-		selection, err := e.computeSelection(ctx, request)
-		if err != nil {
+		// DoChan would end the process on a panic.
+		var selection *KeySelection
+		if err := parallel.Catch(func() (err error) { selection, err = e.computeSelection(ctx, request); return err }); err != nil {
 			return nil, err
 		}
 		c.mutex.Lock()
@@ -69,6 +73,9 @@ func (e *Engine) SelectKeys(ctx context.Context, request ShardRequest, minRevisi
 	})
 	select {
 	case result := <-results:
+		if caught, isPanic := errors.AsType[*parallel.Panic](result.Err); isPanic {
+			panic(caught)
+		}
 		selection, _ := result.Val.(*KeySelection)
 		return selection, result.Err
 	case <-ctx.Done():
@@ -116,7 +123,9 @@ func (e *Engine) rankSelection(ctx context.Context, parts []*part, request Shard
 		var err error
 		resume := querybudget.Pause(ctx)
 		selection, err = selectKeys(ctx, request, sumRevisions(listReplies(parts)))
-		if resume(); err != nil || len(selection.Keys) == 0 || !coversSameShards(selection.Replies, listReplies(parts)) {
+		if resume(); errors.Is(err, errortype.ErrPanicked) {
+			return mergedRanking{}, false, err
+		} else if err != nil || len(selection.Keys) == 0 || !coversSameShards(selection.Replies, listReplies(parts)) {
 			if attempt > 1 {
 				return mergedRanking{}, false, ctx.Err()
 			}

@@ -86,7 +86,7 @@ func NewService(dependencies Dependencies) *Service {
 	}
 	s.contactTime.Store(new(time.Time))
 	s.Manager = alert.NewManager(alert.Dependencies{
-		Querier: dependencies.Router,
+		Querier: guardedQuerier{dependencies.Router, dependencies.Panics},
 		Store:   blobStore{peers: s.peers, shard: catalog.FirstShard, name: alertsBlobName},
 		Feed:    s.feed,
 		Cluster: cluster{CustomerCache: dependencies.Customers, shard: s.shard, store: s.store, replica: s.replica, membership: s.membership},
@@ -99,6 +99,7 @@ func NewService(dependencies Dependencies) *Service {
 		Dial:      dependencies.Dial,
 		ReadClock: s.clock.ReadClock,
 		PageURL:   dependencies.PageURL,
+		Panics:    dependencies.Panics,
 	})
 	return s
 }
@@ -116,7 +117,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.startSignaledTasks(ctx, &group, manager)
 	group.Go(func() {
 		s.tasks.RepeatOnSignal(ctx, "collect alert evidence", manager.EvidenceDue, alertStepTimeout, s.restrictToLeader(func(ctx context.Context) error {
-			return manager.CollectEvidence(ctx, s.clock.ReadClock())
+			return manager.Panics.Run(func() error { return manager.CollectEvidence(ctx, s.clock.ReadClock()) })
 		}))
 	})
 	group.Go(func() { s.pollRelays(ctx) })

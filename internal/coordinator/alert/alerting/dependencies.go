@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/read/router"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/panicguard"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
@@ -41,6 +42,7 @@ type Dependencies struct {
 	Databases geo.Databases
 	Dial      alert.DialFunc
 	PageURL   string
+	Panics    *panicguard.Guard
 }
 
 // Clock reads the shard's clock.

@@ -76,7 +76,8 @@ type fallbackRunner struct {
 // runFallback fires this shard's own alerts while it leads without contact from the first shard, until ctx ends.
 func (s *Service) runFallback(ctx context.Context) {
 	r := &fallbackRunner{Service: s, fallback: alert.NewFallback(s.shard, alert.Dependencies{
-		Querier:   ownShardQuerier{router: s.router, store: s.store},
+		Querier:   guardedQuerier{ownShardQuerier{router: s.router, store: s.store}, s.Manager.Panics},
+		Panics:    s.Manager.Panics,
 		Store:     blobStore{peers: s.peers, shard: s.shard, name: fallbackBlobName},
 		Cluster:   s.Manager.Cluster,
 		Dial:      s.dial,

@@ -3,11 +3,11 @@ package epochs
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -85,7 +85,7 @@ func (e *Estimates) searchLoads(ctx context.Context, ids []traffic.EdgeID) {
 			}
 		}
 	}
-	var calls sync.WaitGroup
+	var calls parallel.WaitGroup
 	for owner, ids := range idsByShard {
 		calls.Go(func() {
 			// After an error, the loads stay unknown.

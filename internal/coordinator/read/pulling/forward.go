@@ -4,13 +4,13 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -37,7 +37,7 @@ func (s *Service) callEdges(ctx context.Context, calls []pull.Call, minTimeout, 
 			forwarded[index] = proto.CloneOf(call.Request)
 		}
 	}
-	var group sync.WaitGroup
+	var group parallel.WaitGroup
 	var replies map[int]*querypb.PullReply
 	group.Go(func() { replies = s.callLeader(ctx, leader, calls, forwarded, minTimeout) })
 	s.edges.Pull(ctx, calls, minTimeout, maxTimeout)

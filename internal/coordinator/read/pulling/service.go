@@ -14,10 +14,11 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/read/epochs"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -149,9 +150,12 @@ func (s *Service) Query(ctx context.Context, state *store.State, roster *aggrega
 	if isNew {
 		// Other queries may wait for the round, so it ends only by its own timeouts. It runs
 		// within this call, so that it never reads the store after the servers have stopped.
-		cached.round, cached.err = s.runRound(context.WithoutCancel(ctx), state, request.Pull, request.Scope)
-		s.recordOutcome(cached)
-		close(cached.done)
+		func() {
+			defer close(cached.done)
+			defer s.recordOutcome(cached)
+			cached.err = errortype.ErrPanicked // The waiting queries get this unless runRound returns.
+			cached.round, cached.err = s.runRound(context.WithoutCancel(ctx), state, request.Pull, request.Scope)
+		}()
 	}
 	select {
 	case <-cached.done:
@@ -239,7 +243,7 @@ func (s *Service) recordBytes(calls []pull.Call) {
 
 func (s *Service) loadEpochs(state *store.State, q *pull.Query, scope aggregate.Scope) ([]pull.Epoch, error) {
 	committed := make([]pull.Epoch, q.EpochCount)
-	var group errgroup.Group
+	var group parallel.Group
 	group.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	for index := range committed {
 		group.Go(func() (err error) {

@@ -12,11 +12,10 @@ import (
 )
 
 // describeCustomers returns what schemas, those of the epochs of request, state about its customers.
-// unknownKeys has the indexes of the keys that name a customer without a prefix in any of the epochs.
-func (r *Router) describeCustomers(request *query.Request, schemas []catalog.Schema, customers *customer.Map) (facts coverage.Catalog, unknownKeys []int) {
-	droppedNames := map[string]bool{}
-	isUnknown := func(dimension traffic.Dimension, text string) bool {
-		id := query.ParseCustomerID(dimension, text, customers)
+// unknownIDs has the customers of its keys that have no prefix in any of the epochs.
+func (r *Router) describeCustomers(request *query.Request, schemas []catalog.Schema, customers *customer.Map) (facts coverage.Catalog, unknownIDs map[uint32]bool) {
+	droppedNames, unknownIDs := map[string]bool{}, map[uint32]bool{}
+	isUnknown := func(id uint32) bool {
 		if id == traffic.None {
 			return false
 		}
@@ -26,13 +25,13 @@ func (r *Router) describeCustomers(request *query.Request, schemas []catalog.Sch
 		}
 		return !slices.ContainsFunc(schemas, func(schema catalog.Schema) bool { return r.customers.DescribeMap(schema).Contains(id) })
 	}
-	for index, text := range request.Keys {
-		if isUnknown(request.Dimension, text) {
-			unknownKeys = append(unknownKeys, index)
+	for _, text := range request.Keys {
+		if id := query.ParseCustomerID(request.Dimension, text, customers); isUnknown(id) {
+			unknownIDs[id] = true
 		}
 	}
 	for field, text := range request.Filters {
-		isUnknown(field, text)
+		isUnknown(query.ParseCustomerID(field, text, customers))
 	}
 	// An alert rule counts many keys at once, and tests IsUnknown for each.
 	if !request.IsAlert {
@@ -45,7 +44,18 @@ func (r *Router) describeCustomers(request *query.Request, schemas []catalog.Sch
 		// A map that was repeated after a recovery has two schemas.
 		facts.CustomerMaps = slices.CompactFunc(facts.CustomerMaps, func(a, b coverage.CustomerMap) bool { return a.Digest == b.Digest })
 	}
-	return facts, unknownKeys
+	return facts, unknownIDs
+}
+
+// markUnknownCustomers sets IsUnknown in each result of answer whose key has one of unknownIDs. The
+// results need not follow the keys of the request: a ranking of groups has one key, and any number of rows.
+func markUnknownCustomers(answer *query.Answer, unknownIDs map[uint32]bool, customers *customer.Map) {
+	if len(unknownIDs) == 0 {
+		return
+	}
+	for result := range answer.ScanResults {
+		result.IsUnknown = result.IsUnknown || unknownIDs[query.ParseCustomerID(answer.Dimension.Dimension, result.Key, customers)]
+	}
 }
 
 // markDroppedRows makes answer, if it is a ranking, partial for each row whose customer one of schemas has dropped.

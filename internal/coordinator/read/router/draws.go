@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/draw"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
@@ -24,7 +25,7 @@ func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, selections dra
 	request := &peerpb.DrawRequest{Sender: r.describeSender(state), Region: scope.Region, Edge: scope.Edge, Query: selections.Encode()}
 	merged.Results = make([]draw.Result, len(selections))
 	var mutex sync.Mutex
-	var calls sync.WaitGroup
+	var calls parallel.WaitGroup
 	for _, number := range state.Catalog.ListLayerShards(query.FindLayer(ctx)) {
 		edges := r.listDrawnEdges(state.Catalog, number, scope, selections)
 		if expectedCount += len(edges); len(edges) == 0 {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"sync"
 	"sync/atomic"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -27,7 +27,7 @@ func listUnknownHosts(state *store.State) (hosts []coverage.UnknownHost) {
 // an answer's scope. It asks those that a host of region can have joined by last. newer is as in confirmShard.
 func (r *Router) confirmEmptyShards(ctx context.Context, state *store.State, numbers []int, region string, last traffic.Epoch, newer *atomic.Pointer[peerpb.Sender]) []coverage.Shard {
 	shards := make([]coverage.Shard, len(numbers))
-	var calls sync.WaitGroup
+	var calls parallel.WaitGroup
 	for index, number := range numbers {
 		if state.Catalog.MayHaveUnknownHosts(number, region, last) {
 			calls.Go(func() { shards[index] = r.confirmShard(ctx, state, number, newer) })

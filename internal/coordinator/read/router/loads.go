@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -12,6 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/planning"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -34,7 +34,7 @@ func (r *Router) RegionLoads(ctx context.Context, direction traffic.Direction, f
 	numbers := state.Catalog.ListLayerShards(query.FindLayer(ctx))
 	loads := make([][]api.RegionLoad, len(numbers))
 	shards := make([]coverage.Shard, len(numbers))
-	var calls sync.WaitGroup
+	var calls parallel.WaitGroup
 	for index, number := range numbers {
 		calls.Go(func() {
 			// Without its confirmation, the shard's roster may be older than that of state.

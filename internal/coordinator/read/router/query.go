@@ -137,9 +137,9 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 		return nil, err
 	}
 	queried := history.NewRange(epoch, max(rangeCount, 1))
-	var unknownKeys []int
+	var unknownIDs map[uint32]bool
 	schemas := state.Catalog.ListSchemas(queried.First, epoch)
-	engine.Catalog, unknownKeys = r.describeCustomers(&request, schemas, engine.Customers)
+	engine.Catalog, unknownIDs = r.describeCustomers(&request, schemas, engine.Customers)
 	uncertainSpans := listUncertainSpans(state, isCatalogCurrent)
 	subject := catalog.Subject{
 		Region: request.Region, Direction: request.Direction, First: queried.First, Last: epoch,
@@ -191,9 +191,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	if err != nil {
 		return nil, err
 	}
-	for _, index := range unknownKeys {
-		answer.Results[index].IsUnknown = true
-	}
+	markUnknownCustomers(answer, unknownIDs, engine.Customers)
 	r.markDroppedRows(answer, request, schemas, engine.Customers)
 	r.markDroppedOffsets(answer, request, schemas)
 	if err := r.checkBuilds(ctx, answer.Databases); err != nil {

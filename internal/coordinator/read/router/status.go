@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -77,7 +77,7 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 		return api.Status{}, err
 	}
 	var allocation *allocator.FleetExplanation
-	var calls sync.WaitGroup
+	var calls parallel.WaitGroup
 	if !options.OmitAllocation {
 		calls.Go(func() { allocation = r.fetchAllocation(ctx, options.ListsAllRegions) })
 	}

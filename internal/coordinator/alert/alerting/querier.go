@@ -1,0 +1,20 @@
+package alerting
+
+import (
+	"context"
+
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/panicguard"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+)
+
+// guardedQuerier returns the panic of a query as its error, also to the tasks that query beside the steps.
+type guardedQuerier struct {
+	querier alert.Querier
+	panics  *panicguard.Guard
+}
+
+func (q guardedQuerier) Query(ctx context.Context, request query.Request) (_ *query.Answer, err error) {
+	defer q.panics.Recover(&err)
+	return q.querier.Query(ctx, request)
+}
