@@ -9,12 +9,14 @@ import (
 )
 
 func TestPrefixListerReportsSharedAddresses(t *testing.T) {
-	m, err := ReadCSV(strings.NewReader("10.0.0.0/8,outer,\n10.1.0.0/16,inner,\n10.1.1.0/24,inner,\n2001:db8::/32,inner,\n192.0.2.1/32,web,443\n"), nil)
+	m, err := ReadCSV(strings.NewReader("10.0.0.0/14,outer,\n10.1.0.0/16,inner,\n10.1.1.0/24,inner,\n10.1.128.0/17,outer,\n2001:db8::/32,inner,\n"+
+		"192.0.2.0/24,host,\n192.0.2.1/32,web,443\n192.0.2.128/25,none,\n"), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for name, expected := range map[string]string{
-		"outer": "true 10.0.0.0/8", "inner": "false 10.1.0.0/16 2001:db8::/32", "web": "true 192.0.2.1", NoneName: "true",
+		"outer": "false 10.0.0.0/16 10.1.128.0/17 10.2.0.0/15", "inner": "false 10.1.0.0/17 2001:db8::/32",
+		"host": "true 192.0.2.0/25", "web": "true 192.0.2.1", NoneName: "true",
 	} {
 		id, _ := m.ID(name)
 		prefixes, isShared := m.NewPrefixLister()(id)
