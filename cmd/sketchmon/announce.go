@@ -50,13 +50,11 @@ func newAnnounceCommand() *cobra.Command {
 			return fmt.Errorf("--allow-sources: %w", err)
 		}
 		config.ReadAlerts, config.Commands, config.Logger = s.client.Alerts, s.printer.Output, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-		switch {
-		case !*shouldApply:
+		switch config.StatePath, config.IsDryRun = *statePath, !*shouldApply; {
+		case config.IsDryRun:
 			config.Logger.Info("this is a dry run; --apply prints the commands without the comment sign")
 		case len(config.OwnPrefixes) == 0 || *statePath == "":
 			return errors.New("--apply needs --prefixes and --state-file")
-		default:
-			config.StatePath = *statePath
 		}
 		if input, err := os.Stdin.Stat(); err == nil && input.Mode()&fs.ModeNamedPipe != 0 {
 			config.Replies = os.Stdin

@@ -2078,6 +2078,7 @@ components:
         vector: {type: string}
         match: {type: object, description: The permitted keys of each field., additionalProperties: {type: array, items: {type: string}}}
         ip_lengths: {type: array, description: The first and last IP length of each `packet_length`., items: {type: array, items: {type: integer}}}
+        flooded_until: {$ref: "#/components/schemas/Time", description: The end of the last period in which the term of an `attack` matched a flood. It advances only for a rule with `announce`.}
     Share:
       description: What a signature matches of the rise, or of the earlier packets, from 0 to 1.
       type: object
@@ -2098,6 +2099,7 @@ components:
         covered_count: {type: integer}
         missing: {type: array, description: The first ten edges that are not covered., items: {$ref: "#/components/schemas/Gap"}}
         signature: {$ref: "#/components/schemas/Signature"}
+        revision: {type: integer, description: How often the evidence has been renewed or replaced since it was first complete.}
         tables: {type: array, items: {$ref: "#/components/schemas/EvidenceTable"}}
     EvidenceTable:
       description: "`field` is a field's name, or `edge`. `error` says why the table has no rows."

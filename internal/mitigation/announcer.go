@@ -1,96 +1,80 @@
 package mitigation
 
 import (
-	"bufio"
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/gofrs/flock"
-
-	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
 
-const (
-	pollInterval = 500 * time.Millisecond
-	// lockTimeout lets a predecessor exit.
-	lockTimeout = 3 * time.Second
-)
+const pollInterval = 500 * time.Millisecond
 
 // Config is the dependencies of Run.
 type Config struct {
 	Policy
 	ReadAlerts func(context.Context) (alert.State, error)
-	// StatePath is the file from which a successor withdraws the routes. Without one, Run is a dry run, and writes each command as a comment.
+	// StatePath is the file from which a successor withdraws the routes. Only a dry run can do without.
 	StatePath string
+	// IsDryRun writes each command as a comment. Under ExaBGP, it first withdraws the routes that a predecessor has left.
+	IsDryRun bool
 	// Commands is read by ExaBGP. Replies, unless nil, is written by it, and its end ends Run.
 	Commands io.Writer
 	Replies  io.Reader
 	Logger   *slog.Logger
 }
 
-// storedState is the content of Config.StatePath.
-type storedState struct {
-	Holds map[string]hold `json:"holds"`
-	// Routes has every route that ExaBGP may have. A route is stored before its announcement, and until after its withdrawal.
-	Routes []string `json:"routes"`
-}
-
 type announcer struct {
 	Config
 	table
-	// announced is the routes that ExaBGP has, and stored the content of the file.
-	announced map[string]bool
-	stored    []byte
+	link *exabgpLink
+	// file is nil in a dry run.
+	file *stateFile
+	// routes has each route that ExaBGP may have, and whether it has acknowledged the announcement.
+	routes map[string]bool
+	// refusedCommand is the last that was logged as refused.
+	refusedCommand string
 }
 
-// Run announces and withdraws routes until ctx ends, and then withdraws them all. No call of ReadAlerts delays a withdrawal.
+// Run announces and withdraws routes until ctx ends, and then withdraws them all. Neither ReadAlerts nor the disk delays a withdrawal.
 func Run(ctx context.Context, config Config) (err error) {
-	a := &announcer{Config: config, table: table{policy: config.Policy, holds: map[string]hold{}}}
 	if err := config.Validate(); err != nil {
-		return err
-	}
-	if config.StatePath != "" {
-		lock := flock.New(config.StatePath + ".lock")
-		lockContext, cancel := context.WithTimeout(ctx, lockTimeout)
-		defer cancel()
-		if _, err := lock.TryLockContext(lockContext, pollInterval/10); err != nil {
-			return fmt.Errorf("lock %s, which only one announcer can use: %w", config.StatePath, err)
-		}
-		defer lock.Close()
-		if err := a.loadState(); err != nil {
-			return err
-		}
-	}
-	// The file keeps the holds, so a successor announces them again.
-	defer func() { err = errors.Join(err, a.writeCommands(listCommands(a.announced, nil))) }()
-	if err := a.resumeRoutes(time.Now()); err != nil {
 		return err
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if config.Replies != nil {
-		go a.readReplies(cancel)
+	link := newLink(config.Commands, config.Replies, config.Logger, cancel)
+	a := newAnnouncer(config, link)
+	if config.IsDryRun {
+		if err := newAnnouncer(config, link).withdrawStoredRoutes(ctx); err != nil {
+			a.Logger.Error("the routes in the state file may remain", "error", err)
+		}
+		a.link = newLink(config.Commands, nil, config.Logger, nil)
+	} else {
+		if err := a.openState(ctx); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, a.file.close()) }()
 	}
+	// The file keeps the holds, so a successor announces them again.
+	defer func() { err = errors.Join(err, a.withdrawAllRoutes()) }()
 	states := make(chan alert.State)
 	group.Go(func() { a.pollAlerts(ctx, states) })
 	var refusals []string
-	for ticks := time.Tick(pollInterval); err == nil; err = a.updateRoutes(time.Now()) {
+	for ticks := time.Tick(pollInterval); ; {
+		if err := a.updateRoutes(ctx, time.Now()); err != nil && ctx.Err() == nil {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -105,7 +89,10 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 		}
 	}
-	return err
+}
+
+func newAnnouncer(config Config, link *exabgpLink) *announcer {
+	return &announcer{Config: config, table: table{policy: config.Policy, holds: map[string]hold{}}, link: link, routes: map[string]bool{}}
 }
 
 func (a *announcer) pollAlerts(ctx context.Context, states chan<- alert.State) {
@@ -125,93 +112,113 @@ func (a *announcer) pollAlerts(ctx context.Context, states chan<- alert.State) {
 	}
 }
 
-// readReplies keeps ExaBGP from blocking on its pipe, and calls stop once that is closed.
-func (a *announcer) readReplies(stop func()) {
-	defer stop()
-	for reader := bufio.NewReader(a.Replies); ; {
-		line, err := reader.ReadString('\n')
-		if err != nil {
-			return
-		}
-		if strings.TrimSpace(line) == "error" {
-			a.Logger.Error("ExaBGP has refused a command; see its log, and check that a neighbor lists this process under api")
-		}
+// openState takes over the routes of a predecessor. They count as unacknowledged, since ExaBGP may have restarted too.
+func (a *announcer) openState(ctx context.Context) (err error) {
+	if a.file, err = lockStateFile(ctx, a.StatePath, a.Logger); err != nil {
+		return err
 	}
-}
-
-func (a *announcer) loadState() error {
-	data, err := os.ReadFile(a.StatePath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var stored storedState
-	if err == nil {
-		err = json.Unmarshal(data, &stored)
-	}
+	stored, err := readState(a.StatePath)
 	if err != nil {
-		return fmt.Errorf("read the announced routes in %s: %w; to start without them, delete the file and restart ExaBGP", a.StatePath, err)
+		return errors.Join(err, a.file.close())
 	}
 	maps.Copy(a.holds, stored.Holds)
-	a.announced = map[string]bool{}
 	for _, text := range stored.Routes {
-		a.announced[text] = true
+		a.routes[text] = false
 	}
 	return nil
 }
 
-// resumeRoutes announces the routes of a predecessor again, since ExaBGP may have restarted too, and withdraws those that have ended.
-func (a *announcer) resumeRoutes(now time.Time) error {
+// withdrawStoredRoutes ends the routes and holds of a predecessor, which ExaBGP no longer reads once a reload has ended it.
+func (a *announcer) withdrawStoredRoutes(ctx context.Context) error {
+	if a.StatePath == "" || a.Replies == nil {
+		return nil
+	}
+	if stored, err := readState(a.StatePath); err != nil || len(stored.Routes) == 0 {
+		return err
+	}
+	if err := a.openState(ctx); err != nil {
+		return err
+	}
+	err := a.withdrawAllRoutes()
+	if err == nil {
+		err = a.file.storeState(nil, nil)
+	}
+	return errors.Join(err, a.file.close())
+}
+
+// withdrawAllRoutes gives each command stopTimeout.
+func (a *announcer) withdrawAllRoutes() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_, err := a.sendCommands(ctx, listCommands(a.routes, nil))
+	// The routers drop the routes with the session of an ExaBGP that has ended.
+	if len(a.routes) == 0 || errors.Is(err, errClosed) {
+		return nil
+	}
+	return fmt.Errorf("%d routes are not withdrawn: %w; unless ExaBGP is stopping or starts another announcer, restart it to end them", len(a.routes), cmp.Or(err, errRefused))
+}
+
+// updateRoutes gives ExaBGP the routes that the table has now. It withdraws first, and announces only what the file has.
+func (a *announcer) updateRoutes(ctx context.Context, now time.Time) error {
 	a.dropHolds(now)
 	current := a.collectRoutes(now)
-	if err := a.writeCommands(slices.DeleteFunc(listCommands(a.announced, current), func(command string) bool { return !strings.HasPrefix(command, "withdraw") })); err != nil {
-		return err
-	}
-	inherited := a.announced
-	a.announced = nil
-	err := a.updateRoutes(now)
+	isWithdrawn, err := a.sendCommands(ctx, slices.DeleteFunc(listCommands(a.routes, current), func(c command) bool { return c.verb != withdrawVerb }))
 	if err != nil {
-		a.announced = inherited
-	}
-	return err
-}
-
-// updateRoutes gives ExaBGP the routes that the table has now.
-func (a *announcer) updateRoutes(now time.Time) error {
-	a.dropHolds(now)
-	current, possible := a.collectRoutes(now), map[string]bool{}
-	maps.Copy(possible, a.announced)
-	maps.Copy(possible, current)
-	if err := a.storeState(possible); err != nil {
 		return err
 	}
-	commands := listCommands(a.announced, current)
-	a.announced = current
-	return a.writeCommands(commands)
-}
-
-func (a *announcer) storeState(routes map[string]bool) error {
-	data, err := json.Marshal(storedState{Holds: a.holds, Routes: slices.Sorted(maps.Keys(routes))})
-	if err != nil || a.StatePath == "" || bytes.Equal(data, a.stored) {
-		return err
-	}
-	if err := atomicfile.WriteFile(a.StatePath, data, 0o600); err != nil {
-		return fmt.Errorf("store the announced routes: %w", err)
-	}
-	a.stored = data
-	return nil
-}
-
-// writeCommands writes each line by itself, so that a pipe never has a part of one.
-func (a *announcer) writeCommands(commands []string) error {
-	for _, command := range commands {
-		if a.StatePath == "" {
-			command = "# " + command
-		} else {
-			a.Logger.Info(command)
+	if a.file != nil {
+		possible := maps.Clone(current)
+		for text := range a.routes {
+			possible[text] = true
 		}
-		if _, err := fmt.Fprintln(a.Commands, command); err != nil {
+		if err := a.file.storeState(a.holds, possible); err != nil {
 			return err
 		}
 	}
-	return nil
+	commands := listCommands(a.routes, current)
+	if !isWithdrawn || a.file != nil && slices.ContainsFunc(commands, func(c command) bool { return !a.file.durableRoutes[c.route] }) {
+		return nil
+	}
+	_, err = a.sendCommands(ctx, commands)
+	return err
+}
+
+// sendCommands reports whether ExaBGP has applied them all. After a refusal it sends only those of the same kind, since the later kinds depend on it.
+func (a *announcer) sendCommands(ctx context.Context, commands []command) (isApplied bool, _ error) {
+	var refused *command
+	for _, c := range commands {
+		if refused != nil && (c.verb != refused.verb || c.action != refused.action) {
+			break
+		}
+		if err := ctx.Err(); err != nil && c.verb == announceVerb {
+			return false, err
+		}
+		text := c.String()
+		if a.file == nil {
+			text = "# " + text
+		}
+		_, wasKnown := a.routes[c.route]
+		a.routes[c.route] = false
+		switch err := a.link.sendCommand(ctx, text); {
+		case errors.Is(err, errRefused):
+			if refused == nil && text != a.refusedCommand {
+				a.Logger.Error(err.Error(), "command", text)
+				a.refusedCommand = text
+			}
+			if refused = &c; !wasKnown {
+				delete(a.routes, c.route)
+			}
+			continue
+		case err != nil:
+			return false, err
+		case c.verb == announceVerb:
+			a.routes[c.route] = true
+		default:
+			delete(a.routes, c.route)
+		}
+		if a.file != nil {
+			a.Logger.Info(text)
+		}
+	}
+	return refused == nil, nil
 }

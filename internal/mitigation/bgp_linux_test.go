@@ -70,6 +70,9 @@ func (s *session) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		*terms = append(*terms, signature.Term{
 			Match: map[traffic.Dimension][]string{traffic.Protocol: {"tcp"}, traffic.TCPFlags: {"syn"}, traffic.DstAddr: {"198.51.100.1"}}, IPLengths: [][2]uint64{{40, 46}},
 		}, signature.Term{Match: map[traffic.Dimension][]string{traffic.Protocol: {"udp"}, traffic.DstPort: {"none"}, traffic.DstAddr: {"198.51.100.1"}}})
+		for index := range *terms {
+			(*terms)[index].FloodedUntil = time.Now()
+		}
 	}
 	response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(response).Encode(state) // The announcer may have ended.

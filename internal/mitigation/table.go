@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxProofAge is how long after the end of its epoch an alert's rate starts or renews a hold.
+	// maxProofAge is how long after the end of their periods an alert's rate and the evidence of a route's own flood start or renew a hold.
 	maxProofAge = time.Minute
 	// maxDoublingCount limits how often the hold of a destination doubles.
 	maxDoublingCount = 4
@@ -103,12 +103,16 @@ func (t *table) applyAlerts(state alert.State, now time.Time) (refusals []string
 		addRefusal := func(reason string) {
 			refusals = append(refusals, fmt.Sprintf("firing %s of %s for %s: %s", firing.ID, firing.Rule, firing.FormatSubject(), reason))
 		}
-		routes := firing.Evidence.Signature.ListProvedRoutes(firing.Direction)
-		if now.Sub(firing.Epoch.End()).Abs() > maxProofAge {
+		found := firing.Evidence.Signature
+		routes := found.ListProvedRoutes(firing.Direction, now.Add(-maxProofAge))
+		switch {
+		case now.Sub(firing.Epoch.End()).Abs() > maxProofAge:
 			addRefusal(fmt.Sprintf("its last rate is over %s from this host's clock", maxProofAge))
 			continue
-		} else if len(routes) == 0 {
-			addRefusal(fmt.Sprintf("its verdict is %s, not %s", firing.Evidence.Signature.Verdict, signature.Attack))
+		case found.Verdict != signature.Attack:
+			addRefusal(fmt.Sprintf("its verdict is %s, not %s: %s", found.Verdict, signature.Attack, found.Summary))
+		case len(routes) == 0:
+			addRefusal(fmt.Sprintf("no evidence of the last %s shows the flood of its rule", maxProofAge))
 		}
 		for _, route := range routes {
 			if err := t.policy.checkRoute(route); err != nil {
@@ -129,19 +133,26 @@ func (t *table) applyAlerts(state alert.State, now time.Time) (refusals []string
 	return refusals
 }
 
-// listCommands returns those that change the announced routes from before to after. The number of routes never exceeds
-// that of either, and a route that discards is never announced without those that accept its allowed sources.
-func listCommands(before, after map[string]bool) (commands []string) {
+const announceVerb, withdrawVerb = "announce", "withdraw"
+
+// command changes one route, whose text ends in action.
+type command struct{ verb, action, route string }
+
+func (c command) String() string { return c.verb + " " + c.route }
+
+// listCommands returns those that change the routes from before, in which an unacknowledged one is false, to after. The number of
+// routes never exceeds that of either, and a route that discards is never announced without those that accept its allowed sources.
+func listCommands(before, after map[string]bool) (commands []command) {
 	addCommands := func(verb, action string, routes, others map[string]bool) {
 		for _, text := range slices.Sorted(maps.Keys(routes)) {
 			if !others[text] && strings.HasSuffix(text, action+"; } }") {
-				commands = append(commands, verb+" "+text)
+				commands = append(commands, command{verb, action, text})
 			}
 		}
 	}
-	addCommands("withdraw", discardAction, before, after)
-	addCommands("withdraw", acceptAction, before, after)
-	addCommands("announce", acceptAction, after, before)
-	addCommands("announce", discardAction, after, before)
+	addCommands(withdrawVerb, discardAction, before, after)
+	addCommands(withdrawVerb, acceptAction, before, after)
+	addCommands(announceVerb, acceptAction, after, before)
+	addCommands(announceVerb, discardAction, after, before)
 	return commands
 }

@@ -25,7 +25,9 @@ func newTable() *table {
 func newState(now time.Time, destinations ...string) alert.State {
 	state := alert.State{Config: alert.Config{Rules: []alert.Rule{{Name: "Flood", Dimension: traffic.DstAddr, Announce: true}}}}
 	for index, destination := range destinations {
-		term := signature.Term{Match: map[traffic.Dimension][]string{traffic.Protocol: {"udp"}, traffic.SrcPort: {"123"}, traffic.DstAddr: strings.Fields(destination)}}
+		term := signature.Term{
+			Match: map[traffic.Dimension][]string{traffic.Protocol: {"udp"}, traffic.SrcPort: {"123"}, traffic.DstAddr: strings.Fields(destination)}, FloodedUntil: now,
+		}
 		state.Alerts = append(state.Alerts, alert.Alert{
 			Rule: "Flood", Key: destination, Epoch: traffic.EpochAt(now) - 1, Thresholds: alert.Thresholds{Above: 10, ClearBelow: 10}, Lower: float64(100 + index),
 			Evidence: &evidence.Evidence{Signature: &signature.Signature{Verdict: signature.Attack, Summary: "NTP", Terms: []signature.Term{term}}},
@@ -43,12 +45,17 @@ func TestOnlyAProvedCurrentFloodOnOwnPrefixesIsAnnounced(t *testing.T) {
 		destination, refusal string
 		change               func(*alert.State)
 	}{
-		"no opt-in":      {change: func(s *alert.State) { s.Rules[0].Announce = false }},
-		"resolved":       {change: func(s *alert.State) { s.Alerts[0].ResolvedAt = startTime }},
-		"late":           {change: func(s *alert.State) { s.Alerts[0].NoticedAt = startTime }},
-		"missing edge":   {change: func(s *alert.State) { s.Alerts[0].Lower = 1 }},
-		"no evidence":    {change: func(s *alert.State) { s.Alerts[0].Evidence = nil }},
-		"stale":          {change: func(s *alert.State) { s.Alerts[0].Epoch -= 7 }, refusal: "from this host's clock"},
+		"no opt-in":    {change: func(s *alert.State) { s.Rules[0].Announce = false }},
+		"resolved":     {change: func(s *alert.State) { s.Alerts[0].ResolvedAt = startTime }},
+		"late":         {change: func(s *alert.State) { s.Alerts[0].NoticedAt = startTime }},
+		"missing edge": {change: func(s *alert.State) { s.Alerts[0].Lower = 1 }},
+		"no evidence":  {change: func(s *alert.State) { s.Alerts[0].Evidence = nil }},
+		"stale":        {change: func(s *alert.State) { s.Alerts[0].Epoch -= 7 }, refusal: "from this host's clock"},
+		"ended flood": {
+			change: func(s *alert.State) {
+				s.Alerts[0].Evidence.Signature.Terms[0].FloodedUntil = startTime.Add(-maxProofAge)
+			}, refusal: "no evidence of the last",
+		},
 		"unproved":       {change: func(s *alert.State) { s.Alerts[0].Evidence.Signature.Verdict = signature.Unproved }, refusal: "verdict is unproved"},
 		"allowed source": {change: func(s *alert.State) { setSources(*s, "192.0.2.0/24") }, refusal: "is allowed"},
 		"foreign":        {destination: "203.0.113.1", refusal: "outside the own prefixes"},
@@ -78,7 +85,7 @@ func TestAllowedSourceIsAcceptedForLongerThanItsRouteDiscards(t *testing.T) {
 	const discard = "flow route { match { destination 198.51.100.1/32; source 192.0.2.0/24; protocol [ udp ]; source-port [ =123 ]; } then { discard; } }"
 	announced := routes.collectRoutes(startTime)
 	actual, expected := append(listCommands(nil, announced), listCommands(announced, nil)...), []string{"announce " + accept, "announce " + discard, "withdraw " + discard, "withdraw " + accept}
-	if !slices.Equal(actual, expected) {
+	if fmt.Sprint(actual) != fmt.Sprint(expected) {
 		t.Errorf("the commands are %q, expected %q", actual, expected)
 	}
 }

@@ -35,8 +35,6 @@ const (
 	// An alert that fires inside an epoch is described by the windowLength around its own window's end, which
 	// the edges have from windowDelay until windowRetention later.
 	windowLength, windowDelay, windowRetention = 800 * time.Millisecond, 250 * time.Millisecond, 10 * time.Second
-	// sealDelay is how long after an epoch's end the edges answer for it.
-	sealDelay = time.Second
 )
 
 // collection is the progress of one firing's evidence.
@@ -51,11 +49,12 @@ type collection struct {
 	// retryCount draws have left the evidence provisional, and the next is due at retryAt.
 	retryCount int
 	retryAt    time.Time
+	refresh
 }
 
 // updateSubject prefers a later epoch, of which busy edges retain more, unless the traffic has fallen.
 func (c *collection) updateSubject(alert Alert, rules []Rule) {
-	if c.fields != nil {
+	if c.updateLatest(alert, rules); c.fields != nil {
 		if alert.WindowEnd.IsZero() && alert.Estimate >= minRateRatio*c.subject.Estimate || alert.Epoch.Start().Sub(c.subject.Epoch.Start()) > maxEvidenceAge/2 {
 			c.subject = alert
 		}
@@ -80,10 +79,20 @@ func (c *collection) updateSubject(alert Alert, rules []Rule) {
 // risen, so it gives way to a whole epoch. Its rule stays unless an epoch is over the threshold, since one dilutes a burst.
 func (f *firing) hasFinalEvidence() bool {
 	isEpochOverThreshold := f.subject.WindowEnd.IsZero() && f.subject.Lower > f.subject.Above
-	return f.record.Evidence.IsEpoch() && !f.record.Evidence.IsProvisional() || f.record.Evidence.HasRule() && !isEpochOverThreshold
+	return f.record.Evidence != nil && f.record.Evidence.Revision > 0 || f.record.Evidence.IsEpoch() && !f.record.Evidence.IsProvisional() || f.record.Evidence.HasRule() && !isEpochOverThreshold
 }
 
-// choosePeriod returns the period of the next draw, and whether one is due.
+// chooseSubject returns the subject of the next draw, and whether one is due. Only a refresh has a Previous.
+func (f *firing) chooseSubject(now time.Time) (subject evidence.Subject, isDue bool) {
+	subject = evidence.Subject{Fields: f.fields, Measure: f.subject.Unit.Measure(), FirstEpoch: traffic.EpochAt(f.subject.Since), IsPartial: f.subject.Partial}
+	if subject.Period, isDue = f.choosePeriod(now); isDue || !f.isRefreshDue(now) {
+		return subject, isDue
+	}
+	subject.Period, subject.IsPartial, subject.Previous = draw.NewEpochPeriod(f.latest.Direction, f.latest.Epoch), f.latest.Partial, f.record.Evidence
+	return subject, true
+}
+
+// choosePeriod returns the period of the next draw for the first description, and whether one is due.
 func (f *firing) choosePeriod(now time.Time) (period draw.Period, isDue bool) {
 	alert := &f.subject
 	period = draw.NewEpochPeriod(alert.Direction, alert.Epoch)
@@ -91,13 +100,13 @@ func (f *firing) choosePeriod(now time.Time) (period draw.Period, isDue bool) {
 	case f.fields == nil || !f.isLoaded || f.hasFinalEvidence() || age > maxEvidenceAge:
 		return period, false
 	case f.record.Evidence.IsProvisional():
-		return period, !now.Before(f.retryAt) && age >= sealDelay
+		return period, !now.Before(f.retryAt) && age >= evidence.SealDelay
 	case f.attemptCount >= maxAttemptCount:
 		return period, false
 	case alert.WindowEnd.IsZero():
 		return period, true
 	case f.hasTriedWindow || f.record.Evidence != nil || now.Sub(alert.WindowEnd) > windowRetention:
-		return period, age >= sealDelay
+		return period, age >= evidence.SealDelay
 	}
 	return draw.Period{Direction: alert.Direction, Start: alert.WindowEnd.Add(-windowLength / 4).Truncate(standing.SlotDuration).UTC(), Duration: windowLength}, true
 }
@@ -113,7 +122,7 @@ func (n *notifier) chooseBatch(now time.Time) (batch []*firing, subjects []evide
 	// A draw of a large fleet can cost half of the burst. It then waits for the whole.
 	mayDrawBacklog := tokens >= min(evidenceCostBurst/2+float64(n.lastDrawCost), evidenceCostBurst)
 	for _, f := range n.firings {
-		if _, isDue := f.choosePeriod(now); isDue {
+		if _, isDue := f.chooseSubject(now); isDue {
 			f.waitingSince = cmp.Or(f.waitingSince, now)
 			if isNew := f.waitingSince.After(n.collectedAt); mayDrawBacklog || tokens > 0 && isNew {
 				due = append(due, f)
@@ -121,18 +130,16 @@ func (n *notifier) chooseBatch(now time.Time) (batch []*firing, subjects []evide
 		}
 	}
 	slices.SortFunc(due, func(a, b *firing) int {
-		return cmp.Or(b.waitingSince.Compare(a.waitingSince), cmp.Compare(b.subject.Estimate/b.subject.Above, a.subject.Estimate/a.subject.Above))
+		return cmp.Or(cmp.Compare(a.refreshedEpoch, b.refreshedEpoch), b.waitingSince.Compare(a.waitingSince), cmp.Compare(b.subject.Estimate/b.subject.Above, a.subject.Estimate/a.subject.Above))
 	})
 	for _, f := range due {
-		period, _ := f.choosePeriod(now)
+		subject, _ := f.chooseSubject(now)
 		if len(batch) == 0 {
 			scope, n.collectedAt = f.subject.buildScope(), now
-		} else if first := subjects[0].Period; f.subject.buildScope() != scope || f.subject.Layer != batch[0].subject.Layer || period.Epoch() != first.Epoch() || period.Direction != first.Direction {
+		} else if period, first := subject.Period, subjects[0].Period; f.subject.buildScope() != scope || f.subject.Layer != batch[0].subject.Layer || period.Epoch() != first.Epoch() || period.Direction != first.Direction {
 			continue
 		}
-		subjects = append(subjects, evidence.Subject{
-			Fields: f.fields, Measure: f.subject.Unit.Measure(), Period: period, FirstEpoch: traffic.EpochAt(f.subject.Since), IsPartial: f.subject.Partial,
-		})
+		subjects = append(subjects, subject)
 		if batch = append(batch, f); len(batch) == evidence.MaxSubjectCount {
 			break
 		}
@@ -161,6 +168,13 @@ func (m *Manager) CollectEvidence(ctx context.Context, now time.Time) error {
 	defer m.mutex.Unlock()
 	m.lastDrawCost = cost
 	for index, f := range batch {
+		if subjects[index].Previous != nil {
+			if f.acceptRefresh(outcomes[index], subjects[index].Period.Epoch()) {
+				m.evidenceVersion.Add(1)
+			}
+			m.signalTasks() // Another batch may be due.
+			continue
+		}
 		// A draw that has failed waits for the next Step.
 		if f.acceptOutcome(outcomes[index], subjects[index].Period, index == 0) {
 			m.evidenceVersion.Add(1)

@@ -136,7 +136,7 @@ func TestEpochOverThresholdReplacesTheRuleOfAWindow(t *testing.T) {
 		collectEvidence(t, f.manager, f.now)
 		state, err := f.manager.DescribeState(t.Context())
 		testkit.RequireNoError(t, err)
-		if actual := state.Alerts[0].Evidence; !actual.HasVerdict(signature.Attack) || actual.End.Sub(actual.Start) != test.expectedDuration {
+		if actual := state.Alerts[0].Evidence; !actual.HasRule() || actual.End.Sub(actual.Start) != test.expectedDuration {
 			t.Errorf("a flood of %s has the evidence %+v, expected a rule from %s of traffic", test.floodDuration, actual, test.expectedDuration)
 		}
 	}

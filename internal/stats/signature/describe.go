@@ -64,7 +64,9 @@ func (c *comparison) describeTerm(t *term, base *conjunction, classGain float64)
 	}
 	t.absentPorts = c.findAbsentPorts(t, traffic.DstPort)
 	t.vector = c.nameKnownVector(t, protocol)
-	t.isAbnormal = t.vector != "" && (protocol != traffic.ProtocolUDP || t.computeGainShare(point.isPlainReply) < majorityShare)
+	// A tunnel or a transfer can have the source port of a reflector, or fragments, but it has few peers.
+	t.isAbnormal = t.vector != "" && (protocol != traffic.ProtocolUDP ||
+		t.computeGainShare(point.isPlainReply) < majorityShare && c.findValuesWithShare(t.points, traffic.SrcPrefix, maxValueCount, majorityShare) == nil)
 	// New connections that replace others rise by themselves, but their protocol does not.
 	if t.vector == "" && classGain >= sumGains(t.points)/2 {
 		t.vector = c.nameOtherFlood(t, protocol, isSeparated)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -26,12 +27,14 @@ func (r Route) ListComponents() []string {
 	return append(components, r.Conditions...)
 }
 
-// ListProvedRoutes returns the routes that drop the packets of the terms, or none unless the verdict is Attack.
-func (s *Signature) ListProvedRoutes(direction traffic.Direction) []Route {
-	if s.Verdict != Attack {
-		return nil
+// ListProvedRoutes returns the routes that drop the packets of the terms that have matched a flood after since, or none unless the verdict is Attack.
+func (s *Signature) ListProvedRoutes(direction traffic.Direction, since time.Time) (routes []Route) {
+	for _, term := range s.Terms {
+		if s.Verdict == Attack && term.FloodedUntil.After(since) {
+			routes = append(routes, listRoutes(term.listRules(direction))...)
+		}
 	}
-	return listRoutes(s.listRules(direction))
+	return routes
 }
 
 // listRoutes returns a route for each pair of a source and a destination, since a flow specification has one of each.

@@ -3,6 +3,7 @@
 package signature
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -57,6 +58,8 @@ type Signature struct {
 	lacksOldestBaseline bool
 	// mayDropService is set if a term can match the clients of a service that the searched baseline lacks.
 	mayDropService bool
+	// objection, unless empty, is why Verify has left the rule unproved.
+	objection string
 }
 
 // HasRule reports whether the terms are a rule, proved or not.
@@ -90,6 +93,8 @@ type Term struct {
 	Match map[traffic.Dimension][]string `json:"match"`
 	// IPLengths has the first and the last length of the IP packets, for each packet_length of Match, which is that of their frames.
 	IPLengths [][2]uint64 `json:"ip_lengths,omitempty"`
+	// FloodedUntil is the end of the last period in which the term has matched a flood. Only a rule that has passed Verify has it.
+	FloodedUntil time.Time `json:"flooded_until,omitzero"`
 }
 
 // matchFields are the fields that a Term can have, in the order in which they are printed.
@@ -135,6 +140,7 @@ func (s *Signature) buildSummary() (summary string) {
 			summary += " No rule is known: this may be a service that returns from an outage, since its edges have no samples from two minutes earlier."
 		case s.Verdict == Inconclusive:
 			summary += " No rule is known: it needs the IP length, which edges and coordinators of an earlier release do not report."
+		case s.objection != "":
 		case s.disputingEpoch != 0:
 			summary += fmt.Sprintf(" The rule matches %g%% or more of the traffic at %s, which it takes for a part of the attack.",
 				100*maxCollateralShare, s.disputingEpoch.Start().UTC().Format(time.RFC3339))
@@ -145,7 +151,7 @@ func (s *Signature) buildSummary() (summary string) {
 			summary += fmt.Sprintf(" The samples are too few to prove that the rule drops %g%% of the rise.", 100*minRiseShare)
 		}
 		if s.Verdict == Unproved {
-			summary += " The rule is unproved: the clients of a new or returning service can send the same packets."
+			summary += " The rule is unproved: " + cmp.Or(s.objection, "the clients of a new or returning service can send the same packets") + "."
 		}
 	case s.Verdict == Ordinary:
 		summary = "No rule exists: the added packets resemble normal traffic, as those of a flash crowd do."

@@ -47,6 +47,8 @@ func (s firingHistory) StoreFirings(ctx context.Context, alerts []alert.Alert, v
 	}
 	for _, record := range alerts {
 		switch evidence := record.Evidence; {
+		case evidence != nil && evidence.Revision > 0:
+			addRecord(record.ID+evidenceSuffix, evidence, finalVersion+evidence.Revision)
 		case evidence.IsProvisional():
 			addRecord(record.ID+evidenceSuffix, evidence, provisionalVersion)
 		case evidence.IsEpoch():

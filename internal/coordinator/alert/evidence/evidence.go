@@ -34,6 +34,8 @@ type Evidence struct {
 	Tables        []Table        `json:"tables"`
 	// Signature is nil in evidence that an earlier release has collected.
 	Signature *signature.Signature `json:"signature,omitempty"`
+	// Revision is how often a firing's final evidence has been replaced or renewed.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 // IsEpoch reports whether e, which may be nil, describes a whole epoch and not a window.
@@ -85,6 +87,8 @@ type Subject struct {
 	FirstEpoch traffic.Epoch
 	// IsPartial is set if the alert's own answer was partial.
 	IsPartial bool
+	// Previous, unless nil, is the evidence of an earlier period. Its rule is renewed while it still describes the flood.
+	Previous *Evidence
 }
 
 // Outcome is the evidence of a Subject, and the rate that the edges have counted for it.
@@ -103,7 +107,8 @@ type Collector struct {
 }
 
 // Collect returns an outcome for each of subjects, whose periods have one direction and begin in one epoch. The first
-// gets half of the samples, and the only ones from edges that lack draws. cost is the work, in requests to edges.
+// gets half of the samples, and the only ones from edges that lack draws. A rule has the verdict signature.Attack only
+// if it is verified on all edges, whatever scope is. cost is the work, in requests to edges.
 func (c *Collector) Collect(ctx context.Context, scope aggregate.Scope, subjects []Subject) (outcomes []Outcome, cost int, _ error) {
 	customers, err := c.LoadCustomers()
 	if err != nil {
@@ -120,6 +125,23 @@ func (c *Collector) Collect(ctx context.Context, scope aggregate.Scope, subjects
 		plans[index] = newPlan(subject, customers, listPrefixes, c.Databases)
 		query = plans[index].appendSelections(query, sampleCount)
 	}
+	results, expectedCount, cost := c.drawSamples(ctx, scope, query)
+	var checks []*ruleCheck
+	for _, p := range plans {
+		outcome := p.buildOutcome(query, results, expectedCount, c.Random)
+		if renewed := p.renewEvidence(outcome.Signature, results[p.currentIndex].Samples); renewed != nil {
+			outcome.Evidence = renewed
+		} else if outcome.HasVerdict(signature.Attack) {
+			checks = append(checks, &ruleCheck{Subject: p.Subject, signature: outcome.Signature})
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	cost += c.verifyRules(ctx, checks)
+	return outcomes, cost, ctx.Err()
+}
+
+// drawSamples returns the results of query with calibrated weights, the number of edges that were asked, and the cost.
+func (c *Collector) drawSamples(ctx context.Context, scope aggregate.Scope, query draw.Query) (_ []draw.Result, expectedCount, cost int) {
 	reply, expectedCount := c.Draw(ctx, scope, query)
 	cost = reply.CallCount
 	for index := range reply.Results {
@@ -127,8 +149,5 @@ func (c *Collector) Collect(ctx context.Context, scope aggregate.Scope, subjects
 		reply.Results[index].ThinSamples(query[index].SampleCount, c.Random)
 		reply.Results[index].CalibrateWeights()
 	}
-	for _, p := range plans {
-		outcomes = append(outcomes, p.buildOutcome(query, reply.Results, expectedCount, c.Random))
-	}
-	return outcomes, cost, ctx.Err()
+	return reply.Results, expectedCount, cost
 }

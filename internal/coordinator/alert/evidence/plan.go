@@ -16,6 +16,8 @@ import (
 // begins in the epoch before its alert, a slow one earlier still, and an edge that has just started has no older epoch.
 var baselineAges = [...]traffic.Epoch{2, 13, 1}
 
+func (s Subject) findBaselineEpoch(age traffic.Epoch) traffic.Epoch { return max(s.FirstEpoch-age, 0) }
+
 // plan turns one Subject into selections, and their results into evidence.
 type plan struct {
 	Subject
@@ -96,7 +98,7 @@ func (p *plan) appendSelections(query draw.Query, sampleCount int) draw.Query {
 	sampleCount /= len(baselineAges) + 2
 	p.currentIndex = addSelection(draw.Selection{Period: p.Period, Filter: p.keyFilter, SampleCount: 2 * sampleCount})
 	for _, age := range baselineAges {
-		period := draw.NewEpochPeriod(p.Period.Direction, max(p.FirstEpoch-age, 0))
+		period := draw.NewEpochPeriod(p.Period.Direction, p.findBaselineEpoch(age))
 		index := addSelection(draw.Selection{Period: period, Filter: p.baselineFilter, SampleCount: sampleCount, IsBaseline: true})
 		if p.baselineIndexes = append(p.baselineIndexes, index); !slices.Equal(p.referenceFilter, p.baselineFilter) {
 			index = addSelection(draw.Selection{Period: period, Filter: p.referenceFilter, IsBaseline: true})

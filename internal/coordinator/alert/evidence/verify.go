@@ -1,0 +1,133 @@
+package evidence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/draw"
+	"github.com/rivermark/sketchmon/internal/stats/signature"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// This file draws the traffic that a rule would drop: from every edge of the layer, by address, and without the alert's filters.
+
+const (
+	// SealDelay is how long after an epoch's end the edges answer for it.
+	SealDelay = time.Second
+	// One call of Collect has up to maxVerificationDrawCount further draws. Each has verificationSampleCount samples, and
+	// each of its selections at most maxSelectionSampleCount.
+	maxVerificationDrawCount, verificationSampleCount, maxSelectionSampleCount = 4, 16_000, 3200
+)
+
+// ruleCheck is the verification of one signature.
+type ruleCheck struct {
+	Subject
+	signature    *signature.Signature
+	observations []signature.Observation
+	// gap, unless empty, is why observations are incomplete.
+	gap string
+}
+
+// classDraw is the group of selections of one class: a recent epoch, and then its baselines.
+type classDraw struct {
+	check      *ruleCheck
+	class      signature.Class
+	firstIndex int
+}
+
+// verifyRules calls Verify or SkipVerification on the signature of each of checks, and returns the cost.
+func (c *Collector) verifyRules(ctx context.Context, checks []*ruleCheck) (cost int) {
+	if len(checks) == 0 {
+		return 0
+	}
+	recent := checks[0].Period
+	if recent.IsWindow() {
+		recent = draw.NewEpochPeriod(recent.Direction, traffic.EpochAt(recent.Start.Add(-SealDelay))-1)
+	}
+	queries, groups := []draw.Query{nil}, [][]classDraw{nil}
+	for _, check := range checks {
+		for _, class := range check.signature.ListClasses() {
+			selections := check.listSelections(class, recent)
+			if len(queries[len(queries)-1])+len(selections) > draw.MaxSelectionCount {
+				if len(queries) == maxVerificationDrawCount {
+					check.gap = "too many rules were waiting to be measured on all edges"
+					break
+				}
+				queries, groups = append(queries, nil), append(groups, nil)
+			}
+			last := len(queries) - 1
+			groups[last], queries[last] = append(groups[last], classDraw{check, class, len(queries[last])}), append(queries[last], selections...)
+		}
+	}
+	for position, query := range queries {
+		for index := range query {
+			query[index].SampleCount = min(verificationSampleCount/len(query), maxSelectionSampleCount)
+		}
+		results, expectedCount, drawCost := c.drawSamples(ctx, aggregate.Scope{}, query)
+		cost += drawCost
+		for _, group := range groups[position] {
+			group.check.addObservation(group.class, results[group.firstIndex:], expectedCount)
+		}
+	}
+	for _, check := range checks {
+		if check.gap != "" {
+			check.signature.SkipVerification(check.gap)
+		} else {
+			check.signature.Verify(check.observations, check.Period.Start.Add(check.Period.Duration))
+		}
+	}
+	return cost
+}
+
+func (r *ruleCheck) listSelections(class signature.Class, recent draw.Period) draw.Query {
+	newBaseline := func(epoch traffic.Epoch) draw.Selection {
+		return draw.Selection{Period: draw.NewEpochPeriod(recent.Direction, epoch), Filter: class.Filter, IsBaseline: true}
+	}
+	selections := draw.Query{{Period: recent, Filter: class.Filter}, newBaseline(r.signature.BaselineEpoch)}
+	if !class.IsHandshake() {
+		return selections
+	}
+	other := r.findBaselineEpoch(slices.Max(baselineAges[:]))
+	if other == r.signature.BaselineEpoch {
+		other = r.findBaselineEpoch(baselineAges[0])
+	}
+	return append(selections, newBaseline(other))
+}
+
+// addObservation reads the results of listSelections. An edge that lacks the baseline, as after its start, counts with its recent packets.
+func (r *ruleCheck) addObservation(class signature.Class, results []draw.Result, expectedCount int) {
+	const baselineBit = 1 << 1
+	recent, earlier := &results[0], &results[1]
+	if recent.EdgeCount < expectedCount && earlier.EdgeCount < expectedCount {
+		r.gap = fmt.Sprintf("%d of %d edges gave no samples, and may carry a service that it matches", expectedCount-recent.EdgeCount, expectedCount)
+		if len(recent.Missing) > 0 {
+			r.gap += fmt.Sprintf(" (%s: %s)", recent.Missing[0].Edge, recent.Missing[0].Reason)
+		}
+		return
+	}
+	observation := signature.Observation{Class: class, Earlier: signature.Traffic{Samples: earlier.Samples, MaxWeight: earlier.MaxWeight}}
+	for _, sample := range recent.Samples {
+		if sample.AbsenceMask&baselineBit != 0 {
+			observation.Earlier.Samples, observation.Earlier.MaxWeight = append(observation.Earlier.Samples, sample), max(earlier.MaxWeight, recent.MaxWeight)
+		}
+	}
+	if class.IsHandshake() {
+		observation.Other = signature.Traffic{Samples: results[2].Samples, MaxWeight: results[2].MaxWeight}
+	}
+	r.observations = append(r.observations, observation)
+}
+
+// renewEvidence returns a copy of Previous whose rule is flooded in the subject's period, or nil. found is the signature of that period.
+func (p *plan) renewEvidence(found *signature.Signature, current []draw.Sample) *Evidence {
+	if !p.Previous.HasVerdict(signature.Attack) {
+		return nil
+	}
+	renewed := *p.Previous
+	if renewed.Signature = renewed.Signature.Renew(signature.Traffic{Period: p.Period, Samples: current}, p.Measure, found); renewed.Signature == nil {
+		return nil
+	}
+	return &renewed
+}

@@ -1,0 +1,216 @@
+package signature
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/stats/draw"
+	"github.com/rivermark/sketchmon/internal/stats/interval"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// This file measures a rule on all the traffic that it would drop. The search sees only the alert's key, filters and edges,
+// and a filter rule has none of those. See journal/route-verification.md.
+
+const (
+	// minFloodedShare of the current traffic keeps a term flooded. It is well over what the term has of the normal traffic.
+	minFloodedShare = 5 * maxCollateralShare
+	// ipv6ExtraBytes is the length of an IPv6 header less that of an IPv4 header.
+	ipv6ExtraBytes = 20
+)
+
+// Class is packets that a rule must spare: all those of one destination, or its handshakes.
+type Class struct {
+	Filter    traffic.Filter
+	handshake handshake
+}
+
+// handshake is one set of TCP flags with SYN that a rule matches. It is zero in the class of all packets.
+type handshake struct {
+	flags traffic.ValueRange
+	// hasOptions is set if the rule matches such segments with several options, which nearly all clients and servers send.
+	hasOptions bool
+}
+
+// IsHandshake reports whether c has only segments with SYN.
+func (c Class) IsHandshake() bool { return c.handshake != handshake{} }
+
+// Observation is the samples of a Class on every edge.
+type Observation struct {
+	Class
+	// Earlier is from Signature.BaselineEpoch. Other is from another baseline, and only needed for handshakes.
+	Earlier, Other Traffic
+}
+
+// parseTerms returns the conditions of the printed terms.
+func (s *Signature) parseTerms() (terms []*term) {
+	for _, exported := range s.Terms {
+		parsed := &term{}
+		for field, keys := range exported.Match {
+			for _, key := range keys {
+				if values, err := field.Fields()[0].Parse(key, nil); err == nil && field != traffic.PacketLength {
+					parsed.conjunction[field] = append(parsed.conjunction[field], values)
+				}
+			}
+		}
+		for _, lengths := range exported.IPLengths {
+			parsed.conjunction[traffic.PacketLength] = append(parsed.conjunction[traffic.PacketLength], traffic.NewValueRange(lengths[0]+1, lengths[1]+1))
+		}
+		terms = append(terms, parsed)
+	}
+	return terms
+}
+
+// ListClasses returns what Verify needs to observe. The verdict must be Attack, whose terms all have the same destinations.
+func (s *Signature) ListClasses() (classes []Class) {
+	terms := s.parseTerms()
+	addClasses := func(filter traffic.Filter, maxBareBytes uint64) {
+		first := len(classes)
+		classes = append(classes, Class{Filter: filter})
+		for _, t := range terms {
+			lengths := t.conjunction[traffic.PacketLength]
+			hasOptions := lengths == nil || slices.ContainsFunc(lengths, func(r traffic.ValueRange) bool { return r.Last.Low-1 > maxBareBytes })
+			for _, flags := range t.conjunction[traffic.TCPFlags] {
+				key := handshake{flags, hasOptions}
+				if (flags.First.Low-1)&traffic.FlagSYN != 0 && !slices.ContainsFunc(classes[first:], func(c Class) bool { return c.handshake == key }) {
+					classes = append(classes, Class{append(slices.Clip(filter), traffic.Condition{Field: traffic.TCPFlags.Fields()[0], Values: flags}), key})
+				}
+			}
+		}
+	}
+	for _, addresses := range terms[0].conjunction[traffic.DstAddr] {
+		maxBareBytes := uint64(traffic.MinIPBytes)
+		if addresses.First.IsIPv6 {
+			maxBareBytes += ipv6ExtraBytes
+		}
+		addClasses(traffic.Filter{{Field: traffic.DstAddr.Fields()[0], Values: addresses}}, maxBareBytes)
+	}
+	if classes == nil {
+		addClasses(nil, traffic.MinIPBytes)
+	}
+	return classes
+}
+
+// tally is some packets, and those of them that a rule matches.
+type tally struct {
+	hits, total interval.Estimate
+	maxWeight   float64
+}
+
+// tallies is indexed by any property of the packets.
+type tallies[K comparable] map[K]tally
+
+func (t tallies[K]) addTraffic(period Traffic, terms []*term, readKey func(*draw.Sample) K) {
+	for index := range period.Samples {
+		sample := &period.Samples[index]
+		key := readKey(sample)
+		sum := t[key]
+		sum.total, sum.maxWeight = sum.total.Add(sample.Estimate(traffic.Packets)), max(sum.maxWeight, period.MaxWeight)
+		if matchesAny(terms, point{Sample: sample, isEarlier: true}) {
+			sum.hits = sum.hits.Add(sample.Estimate(traffic.Packets))
+		}
+		t[key] = sum
+	}
+}
+
+// boundShare returns the matched share under key. Its bounds allow for a test of every key.
+func (t tallies[K]) boundShare(key K) Share {
+	sum := t[key]
+	c := comparison{tailProbability: interval.TailProbability / float64(max(len(t), 1))}
+	return c.boundCollateral(sum.hits, 1, Baseline{Traffic: Traffic{MaxWeight: sum.maxWeight}, Reference: interval.Count{Estimate: sum.total}})
+}
+
+// Verify changes the verdict from Attack to Unproved unless observations, one for each of ListClasses, show that the rule is harmless.
+// Otherwise it sets each Term.FloodedUntil to end.
+func (s *Signature) Verify(observations []Observation, end time.Time) {
+	if objection := findObjection(s.parseTerms(), observations); objection != "" {
+		s.Verdict, s.objection = Unproved, objection
+		s.Summary = s.buildSummary()
+		return
+	}
+	for index := range s.Terms {
+		s.Terms[index].FloodedUntil = end
+	}
+}
+
+// SkipVerification changes the verdict from Attack to Unproved, for lack of the samples of some edges. reason completes a sentence.
+func (s *Signature) SkipVerification(reason string) {
+	s.Verdict, s.Partial, s.objection = Unproved, true, reason
+	s.Summary = s.buildSummary()
+}
+
+// findObjection returns "" if terms spare the packets and the new connections of each destination and customer.
+func findObjection(terms []*term, observations []Observation) string {
+	// A small service is too few of a whole fleet's samples to show.
+	if slices.ContainsFunc(terms, func(t *term) bool {
+		return t.conjunction[traffic.DstAddr] == nil && t.conjunction[traffic.SrcPrefix] == nil
+	}) {
+		return "it names no address, so it applies to every service of the fleet"
+	}
+	type tenant struct {
+		classIndex int
+		customer   traffic.Value
+	}
+	packets, tenants, earlierHandshakes, otherHandshakes := tallies[handshake]{}, tallies[tenant]{}, tallies[handshake]{}, tallies[handshake]{}
+	for index, o := range observations {
+		readHandshake := func(*draw.Sample) handshake { return o.handshake }
+		if o.IsHandshake() {
+			earlierHandshakes.addTraffic(o.Earlier, terms, readHandshake)
+			otherHandshakes.addTraffic(o.Other, terms, readHandshake)
+			continue
+		}
+		packets.addTraffic(o.Earlier, terms, readHandshake)
+		tenants.addTraffic(o.Earlier, terms, func(sample *draw.Sample) tenant { return tenant{index, sample.Value(traffic.Customer)} })
+	}
+	if share := packets.boundShare(handshake{}); !isHarmless(share) {
+		return fmt.Sprintf("on all edges, it matches %s of the earlier packets of its destinations", share)
+	}
+	for key := range tenants {
+		if tenants.boundShare(key).Lower >= maxCollateralShare {
+			return fmt.Sprintf("it matches over %g%% of the earlier packets of one of its destinations or customers", 100*maxCollateralShare)
+		}
+	}
+	for _, o := range observations {
+		_, hasEarlier := earlierHandshakes[o.handshake]
+		_, hasOther := otherHandshakes[o.handshake]
+		switch share := earlierHandshakes.boundShare(o.handshake); {
+		// Scanners send segments without options too, and an earlier part of the attack can be in one baseline.
+		case share.Lower >= maxCollateralShare && (o.handshake.hasOptions || !hasOther || otherHandshakes.boundShare(o.handshake).Lower >= maxCollateralShare):
+			return fmt.Sprintf("it matches %s of the earlier new connections of its destinations", share)
+		case o.handshake.hasOptions && (!hasEarlier || share.Upper >= maxCollateralShare):
+			return "real handshakes can have these lengths, and its destinations had too few new connections to prove that theirs differ"
+		}
+	}
+	return ""
+}
+
+// Renew returns a copy of s, a rule that has passed Verify, whose terms that still match a flood in current are flooded until its end. It returns
+// nil if none does, or if successor, the signature of current, is an Attack that matches a flood which s misses.
+func (s *Signature) Renew(current Traffic, measure traffic.Measure, successor *Signature) *Signature {
+	isFlooded := func(isSelected func(point) bool) bool {
+		var selected, total float64
+		for index := range current.Samples {
+			p := point{Sample: &current.Samples[index]}
+			if total += p.Estimate(measure).Value; isSelected(p) {
+				selected += p.Estimate(measure).Value
+			}
+		}
+		return computeShare(selected, total) >= minFloodedShare
+	}
+	terms, newTerms := s.parseTerms(), successor.parseTerms()
+	if successor.Verdict == Attack && isFlooded(func(p point) bool { return matchesAny(newTerms, p) && !matchesAny(terms, p) }) {
+		return nil
+	}
+	renewed, hasFlood := *s, false
+	renewed.Terms = slices.Clone(s.Terms)
+	for index, t := range terms {
+		if !s.Terms[index].FloodedUntil.IsZero() && isFlooded(func(p point) bool { return t.matches(p, 0) }) {
+			renewed.Terms[index].FloodedUntil, hasFlood = current.Start.Add(current.Duration), true
+		}
+	}
+	if !hasFlood {
+		return nil
+	}
+	return &renewed
+}
