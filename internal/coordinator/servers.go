@@ -130,6 +130,7 @@ func (c *coordinator) serveAPI(ctx context.Context, limited *connlimit.Listener)
 		ReadToken:        c.secrets.readToken,
 		AdminToken:       c.secrets.adminToken,
 		AnonymousReads:   c.config.AnonymousReads,
+		Memory:           c.handlers.Memory,
 		LacksConnections: limited.IsNearlyFull,
 		Registry:         c.registry,
 		Logger:           c.member.Logger,

@@ -18,6 +18,8 @@ type ExportRequest struct {
 	// IsStartExact and IsEndExact forbid counting any traffic before Start, and from End on.
 	// So two exports that meet at a stated time never count the same packet.
 	IsStartExact, IsEndExact bool
+	// OmitsZeros leaves out the customers whose estimate is 0.
+	OmitsZeros bool
 }
 
 // CheckTimes returns an error if answer was widened past an exact time of r.
@@ -40,14 +42,24 @@ func (r ExportRequest) CheckTimes(answer *query.Answer) error {
 // export. The results descend. A dropped customer is listed only if it had traffic, and then
 // makes the answer partial. If history has kept only a sample of the small customers, the answer has IsRounded and wider bounds.
 func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequest) (*query.Answer, error) {
-	request := export.Request
 	names, err := backend.ListCustomers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	request.Dimension = traffic.Customer
-	request.Keys = append(slices.Clone(names), "none")
-	request.IncludesRows = true
+	export.Dimension, export.IncludesRows = traffic.Customer, true
+	answer, err := exportBatches(ctx, backend, export, names, maxExportBatchLength)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(answer.Results, func(a, b query.Result) int {
+		return cmp.Or(cmp.Compare(b.Estimate, a.Estimate), cmp.Compare(a.Key, b.Key))
+	})
+	return answer, nil
+}
+
+// exportKeys is ExportCustomers for export.Keys, in one count. One of them must be none.
+func exportKeys(ctx context.Context, backend api.Backend, export ExportRequest) (*query.Answer, error) {
+	request := export.Request
 	answer, err := backend.Query(ctx, request)
 	if err == nil {
 		err = export.CheckTimes(answer)
@@ -80,8 +92,8 @@ func ExportCustomers(ctx context.Context, backend api.Backend, export ExportRequ
 			return nil, err
 		}
 	}
-	slices.SortFunc(exported.Results, func(a, b query.Result) int {
-		return cmp.Or(cmp.Compare(b.Estimate, a.Estimate), cmp.Compare(a.Key, b.Key))
-	})
+	if export.OmitsZeros {
+		exported.Results = slices.Clone(slices.DeleteFunc(exported.Results, func(result query.Result) bool { return result.Estimate == 0 }))
+	}
 	return &exported, nil
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -49,6 +50,8 @@ type readQueue struct {
 	maxWait time.Duration
 	// open and running hold one element for each read in that state.
 	open, running chan struct{}
+	// waiterCount reads wait for an element of running.
+	waiterCount atomic.Int64
 }
 
 func newReadQueue(name string, maxRunningCount int, maxWait time.Duration) *readQueue {
@@ -89,11 +92,14 @@ func runInQueue(ctx context.Context, compute func()) error {
 	if q, isQueued := ctx.Value(queuedReadKey{}).(*queuedRead); isQueued {
 		waitContext, cancel := context.WithTimeout(ctx, q.maxWait)
 		defer cancel()
+		q.waiterCount.Add(1)
 		select {
 		case q.running <- struct{}{}:
+			q.waiterCount.Add(-1)
 			q.isRunning = true
 			defer leaveQueue(ctx)
 		case <-waitContext.Done():
+			q.waiterCount.Add(-1)
 			return cmp.Or[error](ctx.Err(), errortype.NewProblem(http.StatusTooManyRequests,
 				"this coordinator runs %d %s at once, and this one waited for %s", cap(q.running), q.name, q.maxWait))
 		}
@@ -105,6 +111,12 @@ func runInQueue(ctx context.Context, compute func()) error {
 	}
 	compute()
 	return nil
+}
+
+// hasQueueWaiter reports whether a read waits in the queue that admitted the request of ctx.
+func hasQueueWaiter(ctx context.Context) bool {
+	q, isQueued := ctx.Value(queuedReadKey{}).(*queuedRead)
+	return isQueued && q.waiterCount.Load() > 0
 }
 
 // leaveQueue lets another read run in place of the request of ctx, which only waits from now on.

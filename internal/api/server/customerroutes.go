@@ -32,8 +32,8 @@ var customerParameters = []string{
 
 // listCustomerEndpoints returns the endpoints by route.pattern. They share the limits of s.
 func (s *server) listCustomerEndpoints() map[string]endpoint {
-	c := &server{Options: Options{Backend: customerBackend{s.Backend}, Logger: s.Logger}}
-	c.exportedCustomers, c.optionalPulls, c.optionalRowReads = s.exportedCustomers, s.optionalPulls, s.optionalRowReads
+	c := &server{Options: Options{Backend: customerBackend{s.Backend}, Logger: s.Logger, Memory: s.Memory}}
+	c.optionalPulls, c.optionalRowReads = s.optionalPulls, s.optionalRowReads
 	if _, hasRows := s.Backend.(api.SampleExporter); hasRows {
 		c.Backend = customerRowBackend{customerBackend{s.Backend}}
 	}

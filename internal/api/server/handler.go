@@ -4,6 +4,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/url"
 	"runtime/debug"
@@ -48,6 +49,8 @@ type Options struct {
 	AnonymousReads bool
 	// LacksConnections, unless nil, reports whether the connections that are left must be kept for admin calls and health checks.
 	LacksConnections func() bool
+	// Memory limits exports and unsent replies. Without it, only the number of processors does.
+	Memory *querybudget.Memory
 	// Registry receives the handler's metrics, and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -60,8 +63,7 @@ type server struct {
 	events  batcher
 	queries queryQueues
 	unusual report.UnusualFinder
-	// exportedCustomers has the size maxExportedCustomerCount.
-	exportedCustomers *semaphore.Weighted
+	replies *unsentReplies
 	// allPercentiles is held while the percentiles of all customers are computed.
 	allPercentiles sync.Mutex
 	// optionalPulls limits the queries that have left their queue for a pull, to maxPulledReadCount.
@@ -93,9 +95,12 @@ func NewHandler(options Options) http.Handler {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
+	if options.Memory == nil {
+		options.Memory = querybudget.NewMemory(math.MaxInt64)
+	}
 	s := &server{
 		Options: options, guard: newGuard(options), queries: newQueryQueues(),
-		exportedCustomers: semaphore.NewWeighted(maxExportedCustomerCount), optionalPulls: semaphore.NewWeighted(maxPulledReadCount),
+		replies: newUnsentReplies(options.Memory.Replies), optionalPulls: semaphore.NewWeighted(maxPulledReadCount),
 		optionalRowReads: semaphore.NewWeighted(maxHistoryReadCount),
 	}
 	if build, ok := debug.ReadBuildInfo(); ok {
@@ -146,7 +151,7 @@ func (s *server) handleRoute(route route, customerEndpoint endpoint) http.Handle
 		if caller.IsPrivileged && queue == s.queries.pulled {
 			queue = s.queries.adminPulled
 		}
-		ctx := pull.WithCaller(r.Context(), caller)
+		ctx := context.WithValue(pull.WithCaller(r.Context(), caller), unsentRepliesKey{}, s.replies)
 		if route.role == roleAdmin {
 			ctx = actor.WithName(ctx, sender.name)
 		}
@@ -202,26 +207,38 @@ func parseParameters(rawQuery string, known []string) (url.Values, error) {
 func serveJSON[Reply any](timeout time.Duration, answer func(context.Context, *http.Request, url.Values) (Reply, error)) endpoint {
 	batches := &batcher{}
 	return func(w http.ResponseWriter, r *http.Request, parameters url.Values) (err error) {
+		reply := newReply(r.Context())
+		defer reply.release()
 		compute := func() ([]byte, error) {
 			ctx, cancel := context.WithTimeout(r.Context(), timeout)
 			defer cancel()
-			reply, err := answer(ctx, r, parameters)
+			result, err := answer(ctx, r, parameters)
 			if err != nil {
 				return nil, err
 			}
 			_, stop := querybudget.Measure(ctx)
-			defer stop()
-			return api.EncodeJSON(reply)
+			body, err := api.EncodeJSON(result)
+			// The result of a change must reach its caller. A read waits within its queue, which limits the bodies that have no reservation.
+			if stop(); err == nil && r.Method == http.MethodGet {
+				err = reply.reserve(r.Context(), body)
+			}
+			if err != nil {
+				return nil, err
+			}
+			return body, nil
 		}
 		var body []byte
 		if r.Method == http.MethodGet {
 			// An admin must not share the refusal of a reader's pull.
 			body, err = batches.share(r.Context(), strconv.FormatBool(pull.FindCaller(r.Context()).IsPrivileged)+r.URL.RawQuery, compute)
+			if err == nil {
+				err = reply.reserve(r.Context(), body)
+			}
 		} else {
 			body, err = compute()
 		}
 		if err == nil {
-			writeBody(w, http.StatusOK, "application/json", body)
+			writeBody(reply.wrapWriter(w), http.StatusOK, "application/json", body)
 		}
 		return err
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -30,8 +31,6 @@ const (
 	defaultSuggestionCount = 10
 	maxSuggestionCount     = 100
 	maxSearchTextBytes     = 256
-	// maxExportedCustomerCount limits the sum over the running exports. A larger one runs alone.
-	maxExportedCustomerCount = 2_000_000
 )
 
 // checkReportExpansion refuses the values of expand that only top and count take.
@@ -107,46 +106,53 @@ func (s *server) getPercentiles(ctx context.Context, _ *http.Request, parameters
 	return report.ComputePercentiles(ctx, s.Backend, request, percentile)
 }
 
-// serveExport writes its reply within the queue, since the counts of millions of customers stay in memory until then.
+// serveExport encodes its reply within the queue, and sends it outside, so that a slow client delays no other export.
 func (s *server) serveExport(w http.ResponseWriter, r *http.Request, parameters url.Values) (err error) {
-	printer := display.Printer{Output: w, Format: display.JSON}
+	var body bytes.Buffer
+	printer := display.Printer{Output: &body, Format: display.JSON}
 	if parameters.Has("format") && (printer.Format.Set(parameters.Get("format")) != nil || printer.Format == display.Table) {
 		return newBadRequest("format %q is not one of json, csv", parameters.Get("format"))
 	}
+	reply := newReply(r.Context())
+	defer reply.release()
 	queueErr := runInQueue(r.Context(), func() {
-		err = s.exportCustomerCounts(r.Context(), parameters, func(answer *query.Answer) {
-			w.Header().Set("Content-Type", "application/json")
-			if printer.Format == display.CSV {
-				w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-				w.Header().Set("Content-Disposition", `attachment; filename="customers.csv"`)
+		err = s.exportCustomerCounts(r.Context(), parameters, func(answer *query.Answer) error {
+			if err := printer.Print(display.NewAnswer(answer, answer.End)); err != nil {
+				return err
 			}
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-			if printer.Print(display.NewAnswer(answer, answer.End)) != nil {
-				panic(http.ErrAbortHandler) // The reply must not end as if it were whole.
-			}
+			return reply.reserve(r.Context(), body.Bytes())
 		})
 	})
-	return cmp.Or(queueErr, err)
+	if err = cmp.Or(queueErr, err); err != nil {
+		return err
+	}
+	contentType := "application/json"
+	if printer.Format == display.CSV {
+		contentType = "text/csv; charset=utf-8"
+		w.Header().Set("Content-Disposition", `attachment; filename="customers.csv"`)
+	}
+	writeBody(reply.wrapWriter(w), http.StatusOK, contentType, body.Bytes())
+	return nil
 }
 
-// exportCustomerCounts calls write with the answer, unless it fails.
-func (s *server) exportCustomerCounts(ctx context.Context, parameters url.Values, write func(*query.Answer)) error {
+// exportCustomerCounts calls encode with the answer, unless it fails.
+func (s *server) exportCustomerCounts(ctx context.Context, parameters url.Values, encode func(*query.Answer) error) error {
 	ctx, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
 	defer cancel()
 	request, err := s.resolveCustomerRequest(ctx, parameters)
 	if err = cmp.Or(checkReportExpansion(parameters), err); err != nil {
 		return err
 	}
-	release, err := s.reserveCustomers(ctx, 1)
+	_, release, err := s.reserveExports(ctx, 1)
 	if err != nil {
 		return err
 	}
 	defer release()
 	answer, err := report.ExportCustomers(ctx, s.Backend, report.ExportRequest{Request: request, IsStartExact: isExactTime(parameters, "start"), IsEndExact: isExactTime(parameters, "end")})
-	if err == nil {
-		write(restrictAnswer(ctx, answer))
+	if err != nil {
+		return err
 	}
-	return err
+	return encode(restrictAnswer(ctx, answer))
 }
 
 func (s *server) getSuggestions(ctx context.Context, _ *http.Request, parameters url.Values) (report.Suggestions, error) {

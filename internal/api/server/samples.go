@@ -36,6 +36,7 @@ func (s *server) serveSamples(w http.ResponseWriter, r *http.Request, parameters
 		return err
 	}
 	request.IsEndExact = isExactTime(parameters, "end")
+	w = newStallWriter(w, func() bool { return hasQueueWaiter(r.Context()) })
 	queueErr := runInQueue(r.Context(), func() {
 		writer, controller, isStarted := sampleexport.NewWriter(w, request.Direction), http.NewResponseController(w), false
 		prepareWrite := func() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/report"
 	"github.com/rivermark/sketchmon/internal/api/stepexport"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -53,6 +54,7 @@ func (s *server) resolveStepExport(ctx context.Context, parameters url.Values) (
 // serveSteps streams its reply within the queue. An error after the first step aborts it, so that no client takes a part for the whole.
 func (s *server) serveSteps(w http.ResponseWriter, r *http.Request, parameters url.Values) error {
 	format := stepexport.Format(cmp.Or(parameters.Get("format"), string(stepexport.JSON)))
+	w = newStallWriter(w, func() bool { return hasQueueWaiter(r.Context()) || s.Memory.Exports.HasWaiter() })
 	writer, err := stepexport.NewWriter(w, format)
 	if err != nil {
 		return err
@@ -66,7 +68,7 @@ func (s *server) serveSteps(w http.ResponseWriter, r *http.Request, parameters u
 	queueErr := runInQueue(r.Context(), func() {
 		if request.Dimension == traffic.Customer {
 			var release func()
-			if release, err = s.reserveCustomers(r.Context(), stepexport.ConcurrentStepCount); err != nil {
+			if request.Concurrency, release, err = s.reserveExports(r.Context(), stepexport.ConcurrentStepCount); err != nil {
 				return
 			}
 			defer release()
@@ -92,17 +94,18 @@ func (s *server) serveSteps(w http.ResponseWriter, r *http.Request, parameters u
 	return cmp.Or(queueErr, err)
 }
 
-// reserveCustomers waits until copyCount counts of every customer fit within maxExportedCustomerCount.
-func (s *server) reserveCustomers(ctx context.Context, copyCount int) (release func(), _ error) {
+// reserveExports waits for the memory of exportCount counts of every customer. That is from 1 to maxExportCount, as many as the pool holds.
+func (s *server) reserveExports(ctx context.Context, maxExportCount int) (exportCount int, release func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, api.HistoryTimeout)
 	defer cancel()
 	names, err := s.Backend.ListCustomers(ctx)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	customerCount := min(int64(copyCount*len(names)), maxExportedCustomerCount)
-	if s.exportedCustomers.Acquire(ctx, customerCount) != nil {
-		return nil, errortype.NewProblem(http.StatusTooManyRequests, "this coordinator exports at most %d customers at once", maxExportedCustomerCount)
+	pool, exportBytes := s.Memory.Exports, report.EstimateExportBytes(len(names))
+	exportCount = int(max(min(pool.CapacityBytes()/exportBytes, int64(maxExportCount)), 1))
+	if release, err = pool.Reserve(ctx, int64(exportCount)*exportBytes); err != nil {
+		return 0, nil, errortype.NewProblem(http.StatusTooManyRequests, "other exports hold the %d bytes that this coordinator has for them", pool.CapacityBytes())
 	}
-	return func() { s.exportedCustomers.Release(customerCount) }, nil
+	return exportCount, release, nil
 }

@@ -28,6 +28,8 @@ type Request struct {
 	Now time.Time
 	// IsResumed states that the caller has the steps before Start.
 	IsResumed bool
+	// Concurrency, unless 0, replaces ConcurrentStepCount.
+	Concurrency int
 }
 
 // resolveTimes sets Start and End to those of the first and the last step.
@@ -89,7 +91,7 @@ func CountSteps(ctx context.Context, backend api.Backend, request Request, write
 	var pending []chan countedStep
 	var omissionErr error
 	for start, hasStarted := request.Start, request.IsResumed; start.Before(request.End) || len(pending) > 0; pending = pending[1:] {
-		for start.Before(request.End) && len(pending) < ConcurrentStepCount {
+		for start.Before(request.End) && len(pending) < cmp.Or(request.Concurrency, ConcurrentStepCount) {
 			step := request.ExportRequest
 			if _, end := request.Length.findStep(start, request.Zone); request.Length != (Length{}) {
 				// Only an export of one step can be widened without an overlap.
@@ -129,6 +131,7 @@ func countStep(ctx context.Context, backend api.Backend, request report.ExportRe
 	var answer *query.Answer
 	var err error
 	if listsCustomers {
+		count.OmitsZeros = true
 		answer, err = report.ExportCustomers(ctx, backend, count)
 	} else {
 		if len(count.Keys) == 0 {
@@ -158,9 +161,7 @@ func countStep(ctx context.Context, backend api.Backend, request report.ExportRe
 	if coverage.CoveredEdgeEpochCount > 0 {
 		step.Results, step.MaxOmittedEstimate = append(step.Results, answer.Results...), answer.MaxOmittedEstimate
 	}
-	if listsCustomers {
-		step.Results = slices.DeleteFunc(step.Results, func(result query.Result) bool { return result.Estimate == 0 })
-	} else if len(count.Keys) == 0 && len(step.Results) == count.Limit {
+	if !listsCustomers && len(count.Keys) == 0 && len(step.Results) == count.Limit {
 		step.MaxOmittedEstimate = max(step.MaxOmittedEstimate, step.Results[count.Limit-1].Estimate)
 	}
 	return countedStep{step: step}

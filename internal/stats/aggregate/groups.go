@@ -101,7 +101,9 @@ func (b *GroupBuilder) AddScopes(edge *traffic.Edge, scopes Scopes) {
 
 // AddEntry adds counts of group. tuple is that of its key, if that is a digest.
 func (b *GroupBuilder) AddEntry(group string, entry summary.Entry, tuple traffic.Tuple) {
-	if b.entries[group] = append(b.entries[group], entry); entry.Key.IsDigest() {
+	if entries := b.entries[group]; len(entries) > 0 && entries[len(entries)-1].Key == entry.Key {
+		entries[len(entries)-1].Accumulate(&entry.Counts)
+	} else if b.entries[group] = append(entries, entry); entry.Key.IsDigest() {
 		b.dictionary[entry.Key] = tuple
 	}
 }

@@ -171,8 +171,7 @@ func (s *Selector) formatGroup(edge *traffic.Edge, interfaceLabels traffic.Label
 // FindGroup returns the group of the traffic that has crossed the interface of edge with the
 // given value, and whether it is selected. Unless ReadsInterface, every value has the same result.
 func (s *Selector) FindGroup(edge *traffic.Edge, value uint32) (group string, isSelected bool) {
-	labels := s.interfaceLabels[edge.Name][value]
-	if !s.matchesLabels(edge, labels) || s.interfaces != nil && !slices.Contains(s.interfaces, value) {
+	if !s.selectsInterface(edge, value) {
 		return "", false
 	}
 	var name string
@@ -184,7 +183,12 @@ func (s *Selector) FindGroup(edge *traffic.Edge, value uint32) (group string, is
 			name = traffic.Interface.Fields()[0].Format(traffic.NewValueRange(uint64(value), uint64(value)), nil)
 		}
 	}
-	return s.formatGroup(edge, labels, name), true
+	return s.formatGroup(edge, s.interfaceLabels[edge.Name][value], name), true
+}
+
+// selectsInterface returns the second result of FindGroup.
+func (s *Selector) selectsInterface(edge *traffic.Edge, value uint32) bool {
+	return s.matchesLabels(edge, s.interfaceLabels[edge.Name][value]) && (s.interfaces == nil || slices.Contains(s.interfaces, value))
 }
 
 // FilterInterfaces returns the interfaces of edge that are selected, or with isExclusion those that are not. They ascend.

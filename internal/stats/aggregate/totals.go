@@ -3,6 +3,7 @@ package aggregate
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -166,11 +167,13 @@ func (t *edgeTotals) readTotals(table *Table, id traffic.EdgeID) {
 
 // GroupTotals divides view, a totals table that has at least the edges of scope, among the groups of
 // scope's Selector. Each table of the result has the total of its group under the zero key.
-func GroupTotals(view *View, roster *Roster, scope Scope, isRange bool) *GroupedView {
+// Unless groups is nil, only those have a table. The scopes and the coverage are those of the whole scope.
+func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRange bool) *GroupedView {
 	selector, expected := scope.Selector, roster.Expect(scope)
 	builder, tally := NewGroupBuilder(selector), coverage.NewTally()
 	tally.Covered = roaring.And(view.Coverage.Covered, expected.IDs)
 	missing, degraded := indexGaps(view.Coverage.Missing), indexGaps(view.Coverage.Degraded)
+	findGroup := selector.newGroupFinder(groups)
 	var totals edgeTotals
 	for index := range expected.Edges {
 		edge := &expected.Edges[index]
@@ -193,10 +196,14 @@ func GroupTotals(view *View, roster *Roster, scope Scope, isRange bool) *Grouped
 			totals.counts = slices.DeleteFunc(totals.counts, func(entry summary.Entry) bool { return entry.Key.Value == unobservedMarker })
 		}
 		for _, entry := range totals.counts {
-			if group, isSelected := selector.FindGroup(edge, uint32(entry.Key.Value)); isSelected {
+			value := uint32(entry.Key.Value)
+			if !selector.selectsInterface(edge, value) {
+				continue
+			}
+			totals.scopes.Packets.Total += entry.Packets.Value
+			totals.scopes.Bytes.Total += entry.Bytes.Value
+			if group, isFound := findGroup(edge, value); isFound {
 				builder.AddEntry(group, summary.Entry{Counts: entry.Counts}, traffic.Tuple{})
-				totals.scopes.Packets.Total += entry.Packets.Value
-				totals.scopes.Bytes.Total += entry.Bytes.Value
 			}
 		}
 		builder.AddScopes(edge, totals.scopes)
@@ -225,4 +232,28 @@ func indexGaps(gaps []coverage.Gap) map[string]coverage.Gap {
 		gapsByName[gap.Edge] = gap
 	}
 	return gapsByName
+}
+
+// newGroupFinder returns FindGroup restricted to groups, unless that is nil. It reads the name of an interface, which takes a
+// lookup in the store, only if one of groups has its value.
+func (s *Selector) newGroupFinder(groups []string) func(edge *traffic.Edge, value uint32) (group string, isFound bool) {
+	if groups == nil {
+		return s.FindGroup
+	}
+	isGroup, isValue := map[string]bool{}, map[uint32]bool{}
+	index := slices.Index(s.attributes, traffic.InterfaceAttribute)
+	for _, group := range groups {
+		isGroup[group] = true
+		if names := strings.Split(group, traffic.FieldSeparator); 0 <= index && index < len(names) {
+			values, _ := traffic.Interface.Fields()[0].Parse(names[index], nil) // No interface has an invalid name.
+			isValue[uint32(values.First.Low)] = true
+		}
+	}
+	return func(edge *traffic.Edge, value uint32) (string, bool) {
+		if index >= 0 && !isValue[value] {
+			return "", false
+		}
+		group, isSelected := s.FindGroup(edge, value)
+		return group, isSelected && isGroup[group]
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -24,7 +25,15 @@ var ErrLabelsChanged = errortype.Errorf(ErrUnavailable, "the labels have changed
 // ReadsTotalsTable is as in Request.
 func (r *ShardRequest) ReadsTotalsTable() bool { return r.IsTotal && r.Dimension == traffic.Interface }
 
-func (s LocalShard) viewGroups(request *ShardRequest) (*aggregate.GroupedView, error) {
+// ReadsOnlySums reports whether the reply to r needs only the sum of each of its Keys, and no stored key by itself.
+func (r *ShardRequest) ReadsOnlySums() bool {
+	return len(r.Keys) > 0 && !r.IsDense && !r.Derivation.isSet() && !r.ReadsTotalsTable()
+}
+
+// groupMemoryBytes is the memory of one group in a ranking of totals: its name, its table and its row.
+const groupMemoryBytes = 1500
+
+func (s LocalShard) viewGroups(ctx context.Context, request *ShardRequest) (*aggregate.GroupedView, error) {
 	viewScope := func(scope aggregate.Scope) (*aggregate.View, error) {
 		return s.ViewDirection(request.Direction, scope, request.Dimension)
 	}
@@ -42,7 +51,12 @@ func (s LocalShard) viewGroups(request *ShardRequest) (*aggregate.GroupedView, e
 		if err != nil {
 			return nil, err
 		}
-		return aggregate.GroupTotals(view, s.Roster(), request.Scope, !isEpoch), nil
+		if request.KeyGroups == nil && request.Scope.Selector.GroupsByInterface() {
+			if err := querybudget.UseMemory(ctx, view.Entries.Count()*groupMemoryBytes); err != nil {
+				return nil, err
+			}
+		}
+		return aggregate.GroupTotals(view, s.Roster(), request.Scope, request.KeyGroups, !isEpoch), nil
 	case request.Scope.Edge != "" || request.Scope.Selector.Level() > aggregate.RegionLevel:
 		return nil, ErrLabelsChanged
 	default:
@@ -51,8 +65,8 @@ func (s LocalShard) viewGroups(request *ShardRequest) (*aggregate.GroupedView, e
 }
 
 // queryGroups is queryScope for a request whose scope has a Selector.
-func (s LocalShard) queryGroups(request *ShardRequest) (*ShardReply, error) {
-	view, err := s.viewGroups(request)
+func (s LocalShard) queryGroups(ctx context.Context, request *ShardRequest) (*ShardReply, error) {
+	view, err := s.viewGroups(ctx, request)
 	if err != nil {
 		return nil, err
 	}

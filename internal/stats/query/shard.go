@@ -166,7 +166,7 @@ func (s LocalShard) Query(ctx context.Context, request *ShardRequest) (*ShardRep
 		return nil, err
 	}
 	if request.ReadsTotalsTable() {
-		return s.queryGroups(request)
+		return s.queryGroups(ctx, request)
 	}
 	if schema := s.Schema(); !schema.IsCounted(request.Dimension) || schema.Kind != request.Sketch ||
 		request.Dimension.HasCustomer() && schema.CustomerMapDigest != request.CustomerMapDigest {
@@ -176,7 +176,7 @@ func (s LocalShard) Query(ctx context.Context, request *ShardRequest) (*ShardRep
 		return nil, fmt.Errorf("shard request has no keys and limit %d", request.Limit)
 	}
 	if request.Scope.Selector != nil {
-		return s.queryGroups(request)
+		return s.queryGroups(ctx, request)
 	}
 	reply, err := s.queryScope(request, request.Scope)
 	if err != nil || !request.SplitByRegion {

@@ -2,7 +2,10 @@ package router
 
 import (
 	"context"
+	"math"
 	"runtime"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -24,8 +27,8 @@ type queryLimit chan struct{}
 // newEpochLimit leaves one core for Raft and ingest.
 func newEpochLimit() queryLimit { return make(queryLimit, max(runtime.GOMAXPROCS(0)-1, 1)) }
 
-// runQuery calls run, and charges its time. If isLimited, it first waits for the limit and for the budget of peerClass.
-func (l queryLimit) runQuery(ctx context.Context, isLimited bool, run func() (*query.ShardReply, error)) (*query.ShardReply, error) {
+// runQuery calls run within the memory budget, and charges its time. If isLimited, it first waits for l and for the budget of peerClass.
+func (r *Router) runQuery(ctx context.Context, l queryLimit, isLimited bool, run func(context.Context) (*query.ShardReply, error)) (reply *query.ShardReply, err error) {
 	if isLimited {
 		select {
 		case l <- struct{}{}:
@@ -37,13 +40,28 @@ func (l queryLimit) runQuery(ctx context.Context, isLimited bool, run func() (*q
 			return nil, ctx.Err()
 		}
 	}
-	_, stop := querybudget.Measure(ctx)
+	ctx, stop := querybudget.Measure(ctx)
 	defer stop()
-	return run()
+	err = r.Memory.Tables.Run(ctx, func(ctx context.Context) error {
+		reply, err = run(ctx)
+		return err
+	})
+	return reply, err
 }
 
 // isCostly reports whether a request for one epoch may scan a whole table.
 func isCostly(request *query.ShardRequest) bool {
 	return request.Dimension.IsPair() || request.SplitByRegion || request.Selection != aggregate.Selection{} ||
 		request.Derivation != query.Derivation{} || request.Limit > maxCheapRowCount
+}
+
+// readMachineBytes returns the memory of the machine, or the limit of the process's cgroup if that is lower.
+func readMachineBytes() int64 {
+	byteCount := uint64(math.MaxInt64)
+	for _, readLimit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if limit, err := readLimit(); err == nil {
+			byteCount = min(byteCount, limit)
+		}
+	}
+	return int64(byteCount)
 }

@@ -10,25 +10,26 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
 func TestQueriesOfPeersWaitForTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := make(queryLimit, 2)
-		run := func() (*query.ShardReply, error) { time.Sleep(time.Second); return nil, nil }
+		r, limit := &Router{Memory: querybudget.NewMemory(1 << 30)}, make(queryLimit, 2)
+		run := func(context.Context) (*query.ShardReply, error) { time.Sleep(time.Second); return nil, nil }
 		start := time.Now()
 		var queries sync.WaitGroup
 		for range 6 {
-			queries.Go(func() { _, _ = limit.runQuery(t.Context(), true, run) })
+			queries.Go(func() { _, _ = r.runQuery(t.Context(), limit, true, run) })
 		}
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
-		if _, err := limit.runQuery(ctx, true, run); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := r.runQuery(ctx, limit, true, run); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("a seventh query returned %v, expected its deadline to pass", err)
 		}
-		if _, err := limit.runQuery(ctx, false, run); err != nil {
+		if _, err := r.runQuery(ctx, limit, false, run); err != nil {
 			t.Errorf("a query without the limit returned %v", err)
 		}
 		if queries.Wait(); time.Since(start) != 3*time.Second {

@@ -111,15 +111,17 @@ func (r *Router) queryReplica(ctx context.Context, state *store.State, request *
 	case request.Pull != nil:
 		return r.pullOwnShard(ctx, state, request)
 	case request.Rows != nil:
-		return r.peerRanges.runQuery(ctx, isForPeer, func() (*query.ShardReply, error) { return r.queryOwnRows(ctx, state, request) })
+		return r.runQuery(ctx, r.peerRanges, isForPeer, func(ctx context.Context) (*query.ShardReply, error) { return r.queryOwnRows(ctx, state, request) })
 	case isRange:
-		return r.peerRanges.runQuery(ctx, isForPeer, func() (*query.ShardReply, error) { return r.queryHistory(ctx, state, request) })
+		return r.runQuery(ctx, r.peerRanges, isForPeer, func(ctx context.Context) (*query.ShardReply, error) { return r.queryHistory(ctx, state, request) })
 	}
 	source, err := r.epochs.LoadSource(ctx, state, request, minRevision)
 	if err != nil {
 		return nil, err
 	}
-	return r.peerEpochs.runQuery(ctx, isForPeer && isCostly(request), func() (*query.ShardReply, error) { return query.LocalShard{Source: source}.Query(ctx, request) })
+	return r.runQuery(ctx, r.peerEpochs, isForPeer && isCostly(request), func(ctx context.Context) (*query.ShardReply, error) {
+		return query.LocalShard{Source: source}.Query(ctx, request)
+	})
 }
 
 // queryLeader returns the leader's reply at minRevision or later, which may be cached. The reply is empty if this

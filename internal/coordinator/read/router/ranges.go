@@ -125,14 +125,15 @@ func (r *Router) readHistory(ctx context.Context, state *store.State, request *q
 		keys, isFleetOnly = aggregate.ListTotalKeys(roster.ListEdges(request.Scope)), true
 	}
 	snapshot, err := r.epochs.NewHistoryReader(state.Catalog).OpenSnapshot(ctx, history.Request{
-		Range:       history.NewRange(request.Epoch, request.EpochCount),
-		Schema:      state.Catalog.Schema(request.Epoch).SketchSchema(),
-		Direction:   request.Direction,
-		Dimension:   request.Dimension,
-		Keys:        keys,
-		Selection:   selection,
-		Limit:       cmp.Or(request.RankingLimit, request.Limit),
-		IsFleetOnly: isFleetOnly,
+		Range:         history.NewRange(request.Epoch, request.EpochCount),
+		Schema:        state.Catalog.Schema(request.Epoch).SketchSchema(),
+		Direction:     request.Direction,
+		Dimension:     request.Dimension,
+		Keys:          keys,
+		Selection:     selection,
+		Limit:         cmp.Or(request.RankingLimit, request.Limit),
+		IsFleetOnly:   isFleetOnly,
+		ReadsOnlySums: request.ReadsOnlySums(),
 	})
 	switch {
 	case errors.Is(err, history.ErrExpired):

@@ -29,6 +29,8 @@ import (
 type Router struct {
 	// Budget limits the queries whose context it is attached to.
 	Budget *querybudget.Budget
+	// Memory limits all reads.
+	Memory *querybudget.Memory
 
 	name       string
 	shard      int
@@ -98,7 +100,7 @@ func New(dependencies Dependencies) *Router {
 		peerRanges:       make(queryLimit, maxPeerRangeCount),
 		peerEpochs:       newEpochLimit(),
 	}
-	r.Budget = r.newBudget()
+	r.Budget, r.Memory = r.newBudget(), querybudget.NewMemory(readMachineBytes()/int64(r.membership.CountMachineCoordinators()))
 	r.rows = rowquery.NewReader(dependencies.Shard, dependencies.Store.HistoryDB)
 	r.registerMetrics(dependencies.Registerer)
 	return r

@@ -260,7 +260,7 @@ func (s testShard) Query(ctx context.Context, request *query.ShardRequest) (*que
 		Range:     NewRange(request.Epoch, request.EpochCount),
 		Schema:    sketch.Schema{Kind: request.Sketch, Dimensions: []traffic.Dimension{request.Dimension}},
 		Direction: request.Direction, Dimension: request.Dimension, Keys: keys, Selection: selection, Limit: cmp.Or(request.RankingLimit, request.Limit),
-		IsFleetOnly: request.Scope.Region == "",
+		IsFleetOnly: request.Scope.Region == "", ReadsOnlySums: request.ReadsOnlySums(),
 	})
 	if err != nil {
 		return nil, err

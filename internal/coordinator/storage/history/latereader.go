@@ -63,14 +63,19 @@ func (s *Snapshot) addLateTables(sum *table, id traffic.TableID, selection keySe
 	if err != nil {
 		return nil, err
 	}
-	late := sumTables(tables)
+	late, err := selection.replaceBySum(tables)
+	if err != nil {
+		return nil, err
+	}
 	for id := range sum.coverage.Missing {
 		sum.coverage.Missing.SubtractLate(id, int(late.lateEpochCounts[uint32(id)]))
 	}
 	if id.Direction == traffic.Egress && len(sum.coverage.Missing) > 0 {
-		err = s.markUncountedEgress(sum.coverage.Missing, periods, id, late)
+		if err := s.markUncountedEgress(sum.coverage.Missing, periods, id, late); err != nil {
+			return nil, err
+		}
 	}
-	return sumTables([]*table{sum, late}), err
+	return selection.replaceBySum([]*table{sum, late})
 }
 
 // markUncountedEgress corrects only the reasons in missing, for the late summaries of the epochs in which none counted egress.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/feed"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -68,6 +69,8 @@ type Request struct {
 	Keys      []traffic.KeyRange
 	Selection aggregate.Selection
 	Limit     int
+	// ReadsOnlySums promises that a view is asked only for the sum of each of Keys.
+	ReadsOnlySums bool
 	// IsFleetOnly promises that no view of a region is read.
 	IsFleetOnly bool
 }
@@ -77,6 +80,7 @@ func (r *Reader) OpenSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	s := &Snapshot{
 		db: r.DB.NewSnapshot(), checkCancellation: ctx.Err, request: request, roster: r.LoadRoster(request.Range), loadRoster: r.LoadRoster,
 		records: map[period]periodRecord{}, outdatedTables: map[regionPeriod]rangeGap{}, amendments: map[period]amendment{},
+		useMemory: func(byteCount int) error { return querybudget.UseMemory(ctx, byteCount) },
 	}
 	if err := s.checkRead(r.partitionRange(ctx, s)); err != nil {
 		return nil, errors.Join(err, s.Close())

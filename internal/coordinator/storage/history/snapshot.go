@@ -21,8 +21,8 @@ const (
 	// maxWholeTableCount limits the time and memory of an unfiltered ranking. It applies to the
 	// longest periods of a range, so that an unaligned range is as precise as an aligned one.
 	maxWholeTableCount = 8
-	// maxBatchEntryCount limits, about, the entries that are decoded before they are summed.
-	maxBatchEntryCount = 1 << 21
+	// maxBatchBytes limits, about, the memory of the tables that are decoded before they are summed.
+	maxBatchBytes = 1 << 20 * entryMemoryBytes
 	// maxReservedCustomerCount limits the entries for which a table of a range of customers has room before it is read.
 	maxReservedCustomerCount = 1 << 14
 	// firstBatchPeriodCount is the number of periods from which the size of a table is learned.
@@ -35,6 +35,7 @@ const (
 type Snapshot struct {
 	db                *pebble.Snapshot
 	checkCancellation func() error
+	useMemory         func(byteCount int) error
 	// sequence is that of the index when the snapshot was opened.
 	sequence   uint64
 	request    Request
@@ -138,8 +139,14 @@ func (s *Snapshot) sumRange(direction traffic.Direction, scope aggregate.Scope, 
 			return nil, err
 		}
 		tables = append(tables, convertView(view, edges, selection))
+		if err := selection.reportMemory(tables[len(tables)-1]); err != nil {
+			return nil, err
+		}
 	}
-	sum := sumTables(tables)
+	sum, err := selection.replaceBySum(tables)
+	if err != nil {
+		return nil, err
+	}
 	for _, gap := range gaps {
 		gap.addTo(&sum.coverage, direction, scope)
 	}
@@ -147,7 +154,7 @@ func (s *Snapshot) sumRange(direction traffic.Direction, scope aggregate.Scope, 
 		return nil, err
 	}
 	markUnrecorded(sum.coverage.Missing, unrecordedEdges)
-	if err := s.checkRead(nil); err != nil {
+	if err := s.checkRead(cmp.Or(selection.reportMemory(sum), s.useMemory(sum.countKeyScopes()*keyScopeMemoryBytes))); err != nil {
 		return nil, err
 	}
 	if sum.threshold.packets > 0 {
@@ -166,13 +173,16 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 			return nil, err
 		}
 		if len(tables) > 0 {
-			tables = []*table{sumTables(tables)}
+			sum, err := selection.replaceBySum(tables)
+			if tables = []*table{sum}; err != nil {
+				return nil, err
+			}
 		}
 		batch, err := readTables(s.db, remaining[:min(batchCount, len(remaining))], id, selection)
 		if err != nil {
 			return nil, err
 		}
-		maxEntryCount := 1
+		maxEntryCount, maxTableBytes := 1, entryMemoryBytes
 		for index, t := range batch {
 			if p := remaining[index]; p.isLate() {
 				s.amendments[p].applyToLate(t.lateEpochCounts, id.Direction)
@@ -184,13 +194,14 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 				s.provePeriod(t, p, scope, permanent)
 				s.collectUnrecorded(unrecordedEdges, &t.coverage, p)
 			}
-			if maxEntryCount = max(maxEntryCount, len(t.entries)); t.dense != nil {
-				maxEntryCount = max(maxEntryCount, len(t.dense.Values))
+			if err := selection.reportMemory(t); err != nil {
+				return nil, err
 			}
+			maxEntryCount, maxTableBytes = max(maxEntryCount, len(t.entries)), max(maxTableBytes, t.reportedBytes)
 		}
 		tables = append(tables, batch...)
 		remaining = remaining[len(batch):]
-		batchCount, selection.expectedCount = max(1, maxBatchEntryCount/maxEntryCount), maxEntryCount
+		batchCount, selection.expectedCount = max(1, maxBatchBytes/maxTableBytes), maxEntryCount
 	}
 	return tables, nil
 }
@@ -199,6 +210,7 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 // group or a range of values always reads whole tables.
 func (s *Snapshot) selectKeys() keySelection {
 	selected := selectAllKeys()
+	selected.useMemory = s.useMemory
 	filter := s.request.Selection
 	if len(s.request.Keys) > 0 {
 		selected.ranges = mergeRanges(s.request.Keys)
@@ -207,7 +219,11 @@ func (s *Snapshot) selectKeys() keySelection {
 			selected.expectedCount = int(min(keys.Last.Value-keys.First.Value, maxReservedCustomerCount))
 		}
 		isSum := func(keys traffic.KeyRange) bool { return keys.First != keys.Last }
-		if s.request.Limit == 0 || filter != (aggregate.Selection{}) || slices.ContainsFunc(s.request.Keys, isSum) {
+		hasSum := slices.ContainsFunc(s.request.Keys, isSum)
+		if hasSum && s.request.ReadsOnlySums {
+			selected.ranges, selected.sumsRanges, selected.expectedCount = splitRanges(s.request.Keys), true, 0
+		}
+		if s.request.Limit == 0 || filter != (aggregate.Selection{}) || hasSum {
 			return selected
 		}
 	}

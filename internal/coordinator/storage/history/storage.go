@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/pebbleread"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -95,6 +95,10 @@ type keySelection struct {
 	prefersReduced [levelCount]bool
 	// dense, unless nil, reads that measure of the sole range into table.dense, and no entries.
 	dense *traffic.Measure
+	// sumsRanges gives a table one entry for each of ranges, which has the first key and the sum.
+	sumsRanges bool
+	// useMemory, unless nil, is querybudget.UseMemory.
+	useMemory func(byteCount int) error
 }
 
 func (s *keySelection) isValueSelected(key traffic.Key) bool {
@@ -118,7 +122,7 @@ func readTables(db pebble.Reader, periods []period, id traffic.TableID, selectio
 		return []*table{t}, err
 	}
 	tables := make([]*table, len(periods))
-	var group errgroup.Group
+	var group parallel.Group
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	for index, p := range periods {
 		group.Go(func() (err error) {
@@ -166,7 +170,7 @@ func readTable(db pebble.Reader, p period, id traffic.TableID, selection keySele
 	if part == reducedPart {
 		limit = reducedLimit
 	}
-	if id.Region == "" && t.threshold.packets > 0 && selection.isEverything() && limit < math.MaxInt {
+	if id.Region == "" && t.threshold.packets > 0 && selection.isEverything() && !selection.sumsRanges && limit < math.MaxInt {
 		t.reserveEntries(limit)
 	} else if t.dense == nil {
 		t.reserveEntries(selection.expectedCount)
@@ -187,10 +191,17 @@ func (t *table) readEntries(iterator *pebble.Iterator, prefix []byte, selection 
 	seekKey := appendBlockKey(prefix, firstKey)
 	for isValid := iterator.SeekGE(seekKey); isValid; {
 		count, err := readBlock(buffer[:], iterator, t.threshold, selection.ranges[len(selection.ranges)-1].Last)
-		if items := selection.filterItems(buffer[:count]); selection.dense == nil {
-			t.appendItems(items)
-		} else {
+		ranges := selection.ranges
+		switch items := selection.filterItems(buffer[:count]); {
+		case selection.dense != nil:
 			setDense(t.dense, items, firstKey, *selection.dense)
+		case selection.sumsRanges:
+			t.addToRanges(ranges, items)
+		default:
+			t.appendItems(items)
+		}
+		if err == nil {
+			err = selection.reportMemory(t)
 		}
 		if err != nil || len(selection.ranges) == 0 {
 			return err

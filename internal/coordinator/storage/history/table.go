@@ -32,6 +32,8 @@ type table struct {
 	missingPackets float64
 	// lateEpochCounts is historypb.Header.late_epoch_counts.
 	lateEpochCounts map[uint32]uint32
+	// reportedBytes is what a read has passed to keySelection.useMemory for this table.
+	reportedBytes int
 }
 
 // threshold is the most that one rounding decision adds to an estimate.
@@ -59,12 +61,14 @@ func convertParameters(view *aggregate.View, edges []traffic.Edge, idleEdges *ro
 // convertView copies the selected entries of one epoch's view, whose scope has edges.
 func convertView(view *aggregate.View, edges []traffic.Edge, selection keySelection) *table {
 	t := convertParameters(view, edges, nil)
-	if selection.ranges[0] == allKeys {
+	if selection.ranges[0] == allKeys && !selection.sumsRanges {
 		t.entries = make([]summary.Entry, 0, view.Entries.Count())
 	}
 	for _, keys := range selection.ranges {
 		for entry := range view.Entries.SelectRange(keys) {
-			if selection.isValueSelected(entry.Key) {
+			if selection.sumsRanges {
+				t.addToRange(keys, &entry.Counts, threshold{})
+			} else if selection.isValueSelected(entry.Key) {
 				t.entries = append(t.entries, entry)
 			}
 		}
@@ -90,6 +94,14 @@ func (t *table) getKeyThreshold(index int) threshold {
 		return threshold{}
 	}
 	return t.keyThresholds[index]
+}
+
+// countKeyScopes returns the size of the KeyScopes of the table's view.
+func (t *table) countKeyScopes() (count int) {
+	for _, applied := range t.keyThresholds {
+		count += convertToBit(applied.packets < t.threshold.packets)
+	}
+	return count
 }
 
 // buildView consumes the table, and returns it in the form that queries read. roster is that of its epochs.
