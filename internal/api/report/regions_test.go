@@ -21,6 +21,8 @@ type manyRegionsBackend struct {
 	*apitest.Backend
 	unmet   map[string]bool
 	queried sync.Map
+	// unsampledTotal, unless 0, is the total of each region in unmet, which then lists no key.
+	unsampledTotal float64
 }
 
 func (b *manyRegionsBackend) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
@@ -34,7 +36,10 @@ func (b *manyRegionsBackend) Query(ctx context.Context, request query.Request) (
 		return answer, err
 	}
 	coarse := *answer
-	coarse.Rows = slices.Clone(answer.Rows)
+	if b.unsampledTotal > 0 {
+		coarse.Total, coarse.Rows, coarse.Results = b.unsampledTotal, nil, nil
+	}
+	coarse.Rows = slices.Clone(coarse.Rows)
 	for index := range coarse.Rows {
 		coarse.Rows[index].Estimate.Variance = 1e15
 	}
@@ -78,6 +83,22 @@ func TestVerdictChecksTheCoarsestOfManyRegions(t *testing.T) {
 		}
 		if queriedCount != test.queriedCount || check.ScopeCount != 300 || check.UnmetScopeCount != test.unmetCount || strings.Contains(check.Note, fmt.Sprint("The ", queriedCount)) == test.checksAllRegions {
 			t.Errorf("%+v: %d regions were queried, and the check is %+v", test, queriedCount, check)
+		}
+	}
+}
+
+// A total within the floor's absolute error bounds every key closely enough.
+func TestVerdictOfARegionWithoutSamples(t *testing.T) {
+	fleet := api.FleetView{Epoch: apitest.LastEpoch, Timeline: []api.RegionLoad{{}}}
+	for _, name := range []string{"sampled", "unsampled"} {
+		fleet.Regions = append(fleet.Regions, api.RegionView{RegionLoad: api.RegionLoad{Region: name, Load: api.Load{Packets: 1e4}, ExpectedCount: 1, CoveredCount: 1}})
+	}
+	for total, expected := range map[float64]report.Outcome{10_000: report.OutcomeUnmet, 20: report.OutcomeMet} {
+		backend := &manyRegionsBackend{Backend: apitest.NewBackend(t), unmet: map[string]bool{"unsampled": true}, unsampledTotal: total}
+		verdict, err := report.CheckEpoch(t.Context(), backend, fleet, report.VerdictOptions{ChecksAllRegions: true})
+		testkit.RequireNoError(t, err)
+		if check := verdict.Checks[2]; check.Outcome != expected {
+			t.Errorf("with %g packets the check is %+v, expected %s", total, check, expected)
 		}
 	}
 }

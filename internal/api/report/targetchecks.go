@@ -155,6 +155,10 @@ func (t targetChecker) checkScopes(ctx context.Context, check *Check, scopes []a
 				}
 			}
 		}
+		// If nothing was sampled, no key is listed, and any key may have all the scope's traffic.
+		if first := scopeAnswers[0]; len(large)+len(small) == 0 && first.Total > 0 {
+			small = append(small, keyError{first, unlistedIndex, first.Total / max(target.Floor, 1) / t.smallKeyFactor})
+		}
 		// The many small keys must not hide a miss among the few large ones.
 		if isMet := check.addKeys(errorLimit, large, small); !isMet && check.ScopeCount > 0 {
 			check.UnmetScopeCount++
@@ -193,6 +197,9 @@ func (t targetChecker) checkWatches(ctx context.Context, watches []contract.Watc
 	return checks, nil
 }
 
+// unlistedIndex is the keyError.index of a key that the answer does not list.
+const unlistedIndex = -1
+
 // keyError is the relative error of a result of answer.
 type keyError struct {
 	answer        *query.Answer
@@ -225,7 +232,9 @@ func (c *Check) addKeys(limit float64, groups ...[]keyError) (isMet bool) {
 		if c.CheckedCount == 0 || deciding.relativeError/limit > c.Achieved/c.Limit {
 			c.Achieved, c.Limit = deciding.relativeError, limit
 			c.Dimension = deciding.answer.Dimension.Dimension
-			c.Key = deciding.answer.Results[deciding.index].Key
+			if c.Key = ""; deciding.index != unlistedIndex {
+				c.Key = deciding.answer.Results[deciding.index].Key
+			}
 			c.Scope = deciding.answer.Region + deciding.answer.Edge
 		}
 		c.CheckedCount += len(keyErrors)
