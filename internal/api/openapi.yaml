@@ -1426,6 +1426,7 @@ components:
         relays: {type: array, description: The site relays by name., items: {$ref: "#/components/schemas/RelayStatus"}}
         unenrolled_hosts: {type: array, description: Up to 20 hosts of each state., items: {$ref: "#/components/schemas/UnenrolledHost"}}
         allocation: {$ref: "#/components/schemas/FleetExplanation"}
+        shard_shortfalls: {type: array, description: "While the planning shard is unreachable, the targets that this coordinator's shard leaves unmet.", items: {$ref: "#/components/schemas/Shortfall"}}
         latest: {$ref: "#/components/schemas/EpochStatus"}
     TimeBasis:
       description: "Set in a layer that counts flows. With `export`, the bounds hold the packets of the flows that were exported in the period. With `wire`, they hold the packets that passed in it."

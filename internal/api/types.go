@@ -46,6 +46,8 @@ type Status struct {
 	Relays []RelayStatus `json:"relays,omitempty"`
 	// Allocation is the current plan, or nil if it is not known.
 	Allocation *allocator.FleetExplanation `json:"allocation,omitempty"`
+	// ShardShortfalls is set only without Allocation. It has the targets that the own plan of this coordinator's shard leaves unmet.
+	ShardShortfalls []allocator.Shortfall `json:"shard_shortfalls,omitempty"`
 
 	// The handler sets the fields below; a Backend leaves them empty.
 

@@ -240,9 +240,11 @@ func (c Contract) Validate() error {
 		checkRange(name+".relative_error", target.RelativeError, 0, 1)
 		checkRange(name+".byte_error", target.ByteError, 0, 1)
 		checkRange(name+".min_share", target.MinShare, 0, 1)
+		minFloor := 0.0
 		if target.IsSet() {
-			checkRange(name+".min_packets", target.MinPackets, 1, maxCount)
+			minFloor = 1
 		}
+		checkRange(name+".min_packets", target.MinPackets, minFloor, maxCount)
 	}
 	checkTarget("fleet", c.Fleet)
 	checkTarget("region", c.Region)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +133,34 @@ func TestDeclaredStartReachesThePlanner(t *testing.T) {
 				t.Errorf("the host takes %.0f samples/s at its peak, expected half of %d", sampleRate, budget)
 			}
 			return true
+		})
+	})
+}
+
+func TestCutOffShardNamesItsUnmetTargets(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 1, 1)
+		edges := c.nodes[0].enroll("ams-1", "fra-1")
+		c.waitForRoster(2)
+		proposed := contract.Default()
+		proposed.Budgets.MinFleetSampleRate, proposed.Budgets.FleetSampleRatePerEdge = 10, 0
+		must(c.nodes[0].client.SetContract(t.Context(), proposed, false))
+		c.endEpoch(firstEpoch, time.Second)
+		for shard, edge := range edges {
+			edge.connect(shard).submit(edge.seal(firstEpoch, 10_000), accepted)
+		}
+		// A planner solves at most once in each second of the stopped clocks.
+		for elapsed := 3 * time.Second; elapsed <= 8*time.Second; elapsed += time.Second {
+			c.endEpoch(firstEpoch, elapsed)
+			time.Sleep(time.Second)
+		}
+		c.nodes[0].stop()
+		testkit.WaitUntil(t, func() error {
+			status := must(c.nodes[1].client.Status(t.Context()))
+			if !slices.ContainsFunc(status.ShardShortfalls, func(s allocator.Shortfall) bool { return s.Scope == allocator.ScopeRegion }) {
+				return fmt.Errorf("the shard's shortfalls are %+v, expected its region", status.ShardShortfalls)
+			}
+			return nil
 		})
 	})
 }

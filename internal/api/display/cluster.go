@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -71,6 +72,7 @@ func NewStatus(status api.Status, now time.Time) *Document {
 		d.addLine("Fleet target: %s", formatAccuracy(plan.Accuracy))
 		d.addTargets(plan)
 	}
+	d.addTargets(&allocator.FleetExplanation{Shortfalls: status.ShardShortfalls})
 
 	d.addRecord("shard", "coordinator", "state", "address", "term", "applied_index", "edge_count", "connected_edge_count", "backlog_count")
 	var shardRows, coordinatorRows [][]string

@@ -76,21 +76,23 @@ func (p *Service) ExchangeLimits(ctx context.Context) {
 		if sender.confirmedID = solution.GetStatisticsId(); err != nil {
 			return err
 		}
-		return p.usePlanner(func(planner *allocator.Duplex, _ time.Time) error { return planner.ImportLimits(solution.Encoded) })
+		return p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
+			return planner.ImportLimits(now, solution.Encoded)
+		})
 	})
 }
 
 // ExchangeStatistics implements peerpb.CoordinatorServer.
 func (p *Service) ExchangeStatistics(_ context.Context, request *peerpb.ShardStatistics) (solution *peerpb.FleetSolution, err error) {
-	err = p.usePlanner(func(planner *allocator.Duplex, _ time.Time) error {
-		solution, err = receiveStatistics(planner, p.statisticsIDs, request)
+	err = p.usePlanner(func(planner *allocator.Duplex, now time.Time) error {
+		solution, err = receiveStatistics(planner, now, p.statisticsIDs, request)
 		return err
 	})
 	return solution, err
 }
 
 // receiveStatistics gives request to planner, and records its ID in importedIDs.
-func receiveStatistics(planner *allocator.Duplex, importedIDs map[int32]uint64, request *peerpb.ShardStatistics) (*peerpb.FleetSolution, error) {
+func receiveStatistics(planner *allocator.Duplex, now time.Time, importedIDs map[int32]uint64, request *peerpb.ShardStatistics) (*peerpb.FleetSolution, error) {
 	shard, statistics := strconv.Itoa(int(request.Shard)), request.Statistics
 	if len(request.Encoded) > 0 {
 		var err error
@@ -101,13 +103,11 @@ func receiveStatistics(planner *allocator.Duplex, importedIDs map[int32]uint64, 
 	switch {
 	case statistics != nil:
 		delete(importedIDs, request.Shard)
-		if err := planner.ImportStatistics(shard, statistics); err != nil {
+		if err := planner.ImportStatistics(shard, now, statistics); err != nil {
 			return nil, err
 		}
 		importedIDs[request.Shard] = request.Id
-	case importedIDs[request.Shard] == request.Id:
-		planner.RenewStatistics(shard)
-	default:
+	case importedIDs[request.Shard] != request.Id || !planner.RenewStatistics(shard, now):
 		// Limits that ignore the caller's load could exceed the fleet's budget.
 		return &peerpb.FleetSolution{}, nil
 	}

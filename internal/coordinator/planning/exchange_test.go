@@ -31,7 +31,7 @@ func newTestExchange(t *testing.T) *testExchange {
 
 func (e *testExchange) newPlanner(id traffic.EdgeID) *allocator.Duplex {
 	edges := []traffic.Edge{{ID: id, Region: string(rune('a' + id))}}
-	planner := allocator.NewDuplex(1, allocator.Config{Contract: contract.Default(), Sketch: traffic.SketchKeyed, Edges: edges})
+	planner := allocator.NewDuplex(1, allocator.Config{Contract: contract.Default(), Sketch: traffic.SketchKeyed, Edges: edges, NeedsLimits: id > 1})
 	planner.ObserveHint(id, traffic.Ingress, e.now, 1e6)
 	return planner
 }
@@ -42,9 +42,9 @@ func (e *testExchange) runStep() (*peerpb.ShardStatistics, *peerpb.FleetSolution
 	e.first.Plan(e.now)
 	e.second.Plan(e.now)
 	request := e.sender.buildRequest(1, e.featureVersion, e.second, e.now)
-	solution, err := receiveStatistics(e.first, e.importedIDs, request)
+	solution, err := receiveStatistics(e.first, e.now, e.importedIDs, request)
 	testkit.RequireNoError(e, err)
-	testkit.RequireNoError(e, e.second.ImportLimits(solution.Encoded))
+	testkit.RequireNoError(e, e.second.ImportLimits(e.now, solution.Encoded))
 	e.sender.confirmedID = solution.StatisticsId
 	return request, solution
 }

@@ -79,7 +79,7 @@ func New() *Controller {
 }
 
 // ApplyPlan adopts an encoded plan for the epochs that are chosen from now on. It
-// ignores a plan that is older than the current one.
+// ignores a plan that is older than the current one, and refuses one that would leave the edge no samples.
 func (c *Controller) ApplyPlan(encoded []byte) error {
 	received, version, err := allocator.DecodePlan(encoded)
 	if err != nil {
@@ -87,6 +87,9 @@ func (c *Controller) ApplyPlan(encoded []byte) error {
 	}
 	if version.Compare(c.version) < 0 {
 		return nil
+	}
+	if received.IsExhausted() {
+		return fmt.Errorf("apply plan: no budget explains its rate of 1 in %.0f, so the edge keeps its previous plan", received.Weight)
 	}
 	c.version = version
 	c.isLoadRequested = received.IsProvisional

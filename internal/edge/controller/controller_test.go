@@ -183,3 +183,17 @@ func TestEdgeBudgetHoldsAtTheEdgesOwnPeak(t *testing.T) {
 		}
 	}
 }
+
+func TestEdgeRefusesAPlanThatLeavesItNoSamples(t *testing.T) {
+	c := New()
+	_ = c.ApplyPlan(encodeTestPlan(1, 1, 10))
+	plan, _, _ := allocator.DecodePlan(encodeTestPlan(1, 2, 10))
+	plan.Weight, plan.Allowance = allocator.MaxWeight, 1
+	if err := c.ApplyPlan(plan.Encode(allocator.Version{Term: 1, Sequence: 2})); err == nil || c.ChooseProbability(firstEpoch) != 0.1 {
+		t.Errorf("ApplyPlan() = %v and the probability is %g, expected an error and 0.1", err, c.ChooseProbability(firstEpoch))
+	}
+	plan.EdgeSampleRate = 1
+	if err := c.ApplyPlan(plan.Encode(allocator.Version{Term: 1, Sequence: 3})); err != nil {
+		t.Errorf("ApplyPlan() = %v under an edge budget of 1 sample/s, expected nil", err)
+	}
+}

@@ -259,19 +259,20 @@ func (r *region) fitMinWeight(maxMeanProbability float64) float64 {
 	return 1 / maxProbability
 }
 
-// setAllowances shares out the unused budget: half in proportion to the planned work, and half equally.
+// setAllowances shares out the unused budget among the live edges: half in proportion
+// to the planned work, and half equally. The equal part is at least s.minAllowanceWork.
 func (s *solution) setAllowances() {
 	// An idle fleet has no work to be proportional to.
 	const maxFactor = 16
 	w := s.computeWork()
-	nominal := w.nominal
+	nominal := w.liveNominal
 	s.limits.SpareShare = maxFactor
 	for index, caseWork := range w.cases {
 		s.limits.SpareShare = min(s.limits.SpareShare, s.caseBudgets[index]/(caseWork+1)-1)
 	}
-	spare := max(s.caseBudgets[caseHigh]-nominal-w.reserved-s.startWork, 0)
-	s.limits.AllowanceFactor = min(1+spare/2/max(nominal, 1), maxFactor)
-	s.limits.AllowancePerEdge = max(spare-(s.limits.AllowanceFactor-1)*nominal, 0) / max(s.countEdges(), 1)
+	spare := max(s.caseBudgets[caseHigh]-nominal-s.silentWork-s.startWork, s.minAllowanceWork)
+	s.limits.AllowanceFactor = min(1+min(spare/2, spare-s.minAllowanceWork)/max(nominal, 1), maxFactor)
+	s.limits.AllowancePerEdge = max(spare-(s.limits.AllowanceFactor-1)*nominal, 0) / max(s.countLiveEdges(), 1)
 }
 
 // chooseAllowance returns the sample allowance of an edge. It leaves part of the edge's

@@ -78,6 +78,7 @@ func (p *Planner) applyCheckpoint(saved checkpoint) {
 			e.grants[name] = saved.Grants[name]
 		}
 	}
+	e.keepRole(p.config.NeedsLimits)
 	for _, peak := range saved.Peaks {
 		if edge := p.edges[peak.Edge]; edge != nil {
 			edge.load.Peak.Restore(peak.Loads)

@@ -247,7 +247,7 @@ func (d *Duplex) ExportStatistics(now time.Time) *planpb.Statistics {
 }
 
 // ImportStatistics is as in Planner.
-func (d *Duplex) ImportStatistics(shard string, message *planpb.Statistics) (err error) {
+func (d *Duplex) ImportStatistics(shard string, now time.Time, message *planpb.Statistics) (err error) {
 	delete(d.importedDirections, shard)
 	for number, part := range message.GetDirections() {
 		if number >= traffic.DirectionCount {
@@ -256,7 +256,7 @@ func (d *Duplex) ImportStatistics(shard string, message *planpb.Statistics) (err
 		}
 		direction := traffic.Direction(number)
 		d.planned = d.planned.With(direction)
-		if partErr := d.Select(direction).ImportStatistics(shard, part); partErr != nil {
+		if partErr := d.Select(direction).ImportStatistics(shard, now, part); partErr != nil {
 			err = errors.Join(err, partErr)
 		} else {
 			d.importedDirections[shard] = d.importedDirections[shard].With(direction)
@@ -266,11 +266,17 @@ func (d *Duplex) ImportStatistics(shard string, message *planpb.Statistics) (err
 }
 
 // RenewStatistics has the effect of repeating the last ImportStatistics of shard.
-func (d *Duplex) RenewStatistics(shard string) {
+// It returns false if the planner has deleted those statistics since.
+func (d *Duplex) RenewStatistics(shard string, now time.Time) bool {
 	for _, direction := range d.importedDirections[shard].List() {
-		e := &d.Select(direction).exchange
-		e.shards[shard] = importedStatistics{loadStatistics: e.shards[shard].loadStatistics, importedAt: e.now}
+		p := d.Select(direction)
+		known, isKnown := p.exchange.shards[shard]
+		if !isKnown {
+			return false
+		}
+		p.recordStatistics(shard, now, known.loadStatistics)
 	}
+	return true
 }
 
 // StatisticsVersion is comparable. Equal values stand for the same result of ExportStatistics.
@@ -292,8 +298,8 @@ func (d *Duplex) ExportLimits(shard string) []byte {
 }
 
 // ImportLimits is as in Planner.
-func (d *Duplex) ImportLimits(encoded []byte) error {
-	return d.importDirections(encoded, (*Planner).ImportLimits)
+func (d *Duplex) ImportLimits(now time.Time, encoded []byte) error {
+	return d.importDirections(encoded, func(p *Planner, part []byte) error { return p.ImportLimits(now, part) })
 }
 
 func (d *Duplex) exportDirections(export func(*Planner) []byte) []byte {

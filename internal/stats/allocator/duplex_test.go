@@ -48,7 +48,7 @@ func TestDirectionsShareTheBudgetsAcrossShards(t *testing.T) {
 		for _, shard := range shards {
 			shard.Plan(now)
 		}
-		testkit.RequireNoError(t, cmp.Or(shards[1].ImportLimits(shards[0].ExportLimits("1")), shards[0].ImportStatistics("1", shards[1].ExportStatistics(now))))
+		testkit.RequireNoError(t, cmp.Or(shards[1].ImportLimits(now, shards[0].ExportLimits("1")), shards[0].ImportStatistics("1", now, shards[1].ExportStatistics(now))))
 	}
 	explanation := shards[0].Explain(now)
 	if explanation.EdgeCount != 400 || explanation.Egress == nil || explanation.Egress.EdgeCount != 200 {

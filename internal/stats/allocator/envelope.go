@@ -91,8 +91,8 @@ func findSmallestPeer(size int) int { return max(size-1, 0) }
 type work struct {
 	// nominal is at the expected load plus forecast.Margin.
 	nominal float64
-	// reserved is what partitioned shards may use beyond their part of nominal.
-	reserved float64
+	// liveNominal is nominal without the partitioned shards.
+	liveNominal float64
 	// lowestProbability is that of the edge that samples least.
 	lowestProbability float64
 	cases             [caseCount]float64
@@ -117,24 +117,24 @@ func (l sampledLoad) computeWork(load float64) float64 {
 // computeWork returns the work at the strata's current weights.
 func (s *solution) computeWork() work {
 	var expected, excess, deficit sampledLoad
-	var watchWork, silentWork, maxMeanProbability float64
+	var watchWork, liveWatchWork, liveWork, maxMeanProbability float64
 	var maxProbabilities [forecast.SizeCount]float64
 	w := work{lowestProbability: 1}
 	for i := range s.regions {
 		r := &s.regions[i]
 		watchWork += r.watchWork
-		if r.isSilent {
-			silentWork += r.watchWork
+		if !r.isSilent {
+			liveWatchWork += r.watchWork
 		}
 		maxMeanProbability = max(maxMeanProbability, r.computeMeanProbability(1))
 		for j := range r.strata {
 			planned := &r.strata[j]
 			probability := 1 / planned.weight
 			expected.add(planned.Count*planned.Load.Expected, probability)
-			if r.isSilent {
-				silentWork += planned.Count * planned.Load.Expected * probability * (1 + forecast.Margin)
+			if !r.isSilent {
+				liveWork += planned.Count * planned.Load.Expected * probability
+				excess.add(planned.Count*(planned.Load.High-planned.Load.Expected), probability)
 			}
-			excess.add(planned.Count*(planned.Load.High-planned.Load.Expected), probability)
 			deficit.add(planned.Count*math.Dim(planned.Load.Usual, planned.Load.Expected), probability)
 			w.lowestProbability = min(w.lowestProbability, probability)
 			maxProbabilities[planned.size] = max(maxProbabilities[planned.size], probability+r.watchProbability)
@@ -145,9 +145,9 @@ func (s *solution) computeWork() work {
 	w.nominal = expected.work*(1+forecast.Margin) + watchWork
 	// The edges are not all at their high forecasts at once: the fleet's own limits their sum.
 	excessWork := excess.computeWork(min(load.High-load.Expected, excess.load))
-	// A silent shard may use its whole grant, whatever weights this solution has for it.
-	w.reserved = math.Dim(s.sumSilentGrants(), silentWork)
-	w.cases[caseHigh] = max(expected.work+excessWork+watchWork, w.nominal) + w.reserved + s.startWork
+	w.liveNominal = liveWork*(1+forecast.Margin) + liveWatchWork
+	// A silent shard counts as exactly its grant, whatever weights this solution has for it.
+	w.cases[caseHigh] = max(liveWork+excessWork+liveWatchWork, w.liveNominal) + s.silentWork + s.startWork + s.minAllowanceWork
 	if !s.shards[0].IsAssumed { // An assumed load is an upper bound already.
 		recovered := expected
 		recovered.add(math.Dim(e.median, expected.load), cmp.Or(deficit.computeWork(1), expected.computeWork(1)))

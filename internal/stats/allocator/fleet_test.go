@@ -181,8 +181,8 @@ func (f *testFleet) runEpoch() {
 func (f *testFleet) exchangePlans(now time.Time) {
 	for shard, planner := range f.planners {
 		if shard > 0 && !f.areShardsPartitioned {
-			f.check(planner.ImportLimits(f.planners[0].ExportLimits(strconv.Itoa(shard))))
-			f.check(f.planners[0].ImportStatistics(strconv.Itoa(shard), planner.ExportStatistics(now)))
+			f.check(planner.ImportLimits(now, f.planners[0].ExportLimits(strconv.Itoa(shard))))
+			f.check(f.planners[0].ImportStatistics(strconv.Itoa(shard), now, planner.ExportStatistics(now)))
 		}
 		for _, update := range planner.Plan(now) {
 			if !f.isPartitioned && int(update.Edge) <= len(f.edges) {

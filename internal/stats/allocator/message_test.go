@@ -3,6 +3,7 @@ package allocator
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,7 +37,7 @@ func TestInvalidStatisticsMessageIsRefused(t *testing.T) {
 		"watch beyond the groups": {0: {Regions: []*planpb.RegionStatistics{{Groups: []*planpb.EdgeGroup{{}}, Watches: []*planpb.Watch{watch}}}}},
 	} {
 		planner := NewDuplex(1, Config{})
-		if err := planner.ImportStatistics("1", &planpb.Statistics{Directions: directions}); err == nil || len(planner.importedDirections) > 0 {
+		if err := planner.ImportStatistics("1", time.Time{}, &planpb.Statistics{Directions: directions}); err == nil || len(planner.importedDirections) > 0 {
 			t.Errorf("%s: ImportStatistics() = %v with the directions %v, expected an error and none", name, err, planner.importedDirections)
 		}
 	}

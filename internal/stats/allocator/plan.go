@@ -106,6 +106,13 @@ func (p *Plan) ExceedsAllowance(load float64) bool { return load > p.Allowance*p
 // MaxWeight bounds the weight that an edge uses.
 const MaxWeight = maxWeight
 
+// IsExhausted reports whether the plan leaves the edge no samples at any load, although the edge budget does. Its
+// solver has found no weight that fits, so no budget is kept by following it.
+func (p *Plan) IsExhausted() bool {
+	const limit = maxWeight / 2
+	return p.Weight > limit && computeMinEdgeWeight(traffic.DefaultPeakPacketRate, p.EdgeSampleRate) < limit/minSampleCount
+}
+
 // NewBuiltInPlan returns the plan of an edge that has not heard from a coordinator. It samples as the default
 // contract's tightest edge does, within an equal share of the budget of a large fleet, and does not round.
 func NewBuiltInPlan() *Plan {

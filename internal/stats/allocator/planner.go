@@ -118,6 +118,7 @@ func NewPlanner(term uint64, config Config) *Planner {
 // Configure replaces the configuration, and keeps the history of the edges that remain.
 func (p *Planner) Configure(config Config) {
 	p.config, p.rosterCount = config, len(config.Edges)
+	p.exchange.keepRole(config.NeedsLimits)
 	p.hasByteTarget = config.Contract.HasByteTarget()
 	p.loads = nil
 	p.solvedAt = time.Time{}
@@ -217,6 +218,7 @@ func (p *Planner) solve(own *loadStatistics) *solution {
 	if p.exchange.limits != nil {
 		return p.exchange.solveShard(problem)
 	}
+	p.retainMovedRegions(problem.shards)
 	solved := problem.solveFleet(p.watches)
 	p.exchange.recordFleetSolution(solved)
 	return solved
@@ -242,9 +244,12 @@ func (p *Planner) buildPlan(edge *edgeState, r *region) Plan {
 	edgeQuantum := max(s.model.computeMaxEdgeQuantum(planned.getGoal(), planned.stableLoad), min(r.scope.Rounding.Weight, fleet.Rounding.Weight))
 	regionQuantum := min(r.scope.Rounding.computeRates(planned).quantum, edgeQuantum)
 	allowance := s.limits.chooseAllowance(load*(1+forecast.Margin)/planned.weight, edge.sentPlan.Allowance)
-	if edge.load.IsStarting() && edge.startWeight > 1 {
+	// An edge without data may start at any time, and divides its allowance by its peak until it has measured its load.
+	if !edge.load.HasData() || edge.load.IsStarting() && edge.startWeight > 1 {
 		allowance = max(allowance, s.limits.StartAllowance)
 	}
+	edgeTarget := planned.getGoal().convertToPackets(load)
+	edgeTarget.MinPackets = max(edgeTarget.MinPackets, 0) // A stored contract can have any value in a target that is not set.
 	return Plan{
 		IsProvisional:  p.isProvisional || !edge.load.HasData(),
 		Load:           load,
@@ -257,7 +262,7 @@ func (p *Planner) buildPlan(edge *edgeState, r *region) Plan {
 		isCountSketch:  s.model.isCountSketch,
 		HasByteTarget:  p.hasByteTarget,
 		ShortFactor:    s.chooseShortFactor(planned, r),
-		edgeTarget:     planned.getGoal().convertToPackets(load),
+		edgeTarget:     edgeTarget,
 		region:         newQuantumLimit(max(regionQuantum, planned.minQuantum), r.targets.Region, r.scope.RoundingLoad),
 		fleet:          newQuantumLimit(fleet.Rounding.computeRates(planned).quantum, s.fleetContract.Fleet, fleet.RoundingLoad),
 	}

@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -20,7 +19,7 @@ const exchangeTimeout = 5 * time.Second
 
 // exchange is what a planner has from other shards: statistics on the first shard, and limits on any other.
 type exchange struct {
-	// now is the time of the last call to Plan, which serves as the time of an import.
+	// now is the time of the last call to Plan.
 	now    time.Time
 	shards map[string]importedStatistics
 	// silentCount is the number of imports, of statistics or limits, that had timed out at now.
@@ -28,12 +27,15 @@ type exchange struct {
 	// isOverloaded is set if this shard alone has had a load that passes the fleet budget while isPartitionUndetectable.
 	// The other shards may have one too, so until the boundary they count as partitioned.
 	isOverloaded bool
-	// hasNewShard is set while the solution ignores one of shards.
-	hasNewShard bool
-	// shardBudgets has the share of the fleet budget that the newest solution gives each of shards.
+	// shardBudgets has the share of the fleet budget that the newest solution gives each of shards, and ownBudget that of the first shard.
 	shardBudgets map[string]float64
+	ownBudget    float64
+	// solvedShards has those of shards that were neither unknown nor silent in the newest solution. Only they may get its limits.
+	solvedShards map[string]bool
 	// grants has what the last two replies gave each of shards. The last one may have been lost.
 	grants map[string][2]grant
+	// regions has the statistics of each region of the fleet, by name, as its shard last reported them.
+	regions map[string]ownedRegion
 
 	limits     *fleetLimits
 	importedAt time.Time
@@ -42,9 +44,6 @@ type exchange struct {
 	// partitionBudgets is the lowest caseBudgets since importedAt. A surge raises those without the first shard's knowledge.
 	partitionBudgets [caseCount]float64
 }
-
-// grant is a shard's part, Work, of the Budget of a fleet of EdgeCount edges. The shard keeps to it in a partition.
-type grant struct{ Work, Budget, EdgeCount float64 }
 
 type importedStatistics struct {
 	*loadStatistics
@@ -140,23 +139,43 @@ func (p *Planner) ExportStatistics(now time.Time) *planpb.LoadStatistics {
 }
 
 // ImportStatistics gives the first shard's planner the statistics of another shard. They stay
-// in use until that shard's next ones arrive. A nil message is ignored.
-func (p *Planner) ImportStatistics(shard string, message *planpb.LoadStatistics) error {
-	if message == nil {
+// in use until that shard's next ones arrive. A nil message is ignored, and so is any on another shard.
+func (p *Planner) ImportStatistics(shard string, now time.Time, message *planpb.LoadStatistics) error {
+	if message == nil || p.config.NeedsLimits {
 		return nil
 	}
 	imported := convertStatisticsMessage(message)
 	if err := imported.validate(shard); err != nil {
 		return err
 	}
+	p.recordStatistics(shard, now, imported)
+	return nil
+}
+
+// recordStatistics stores what has arrived from shard at now.
+func (p *Planner) recordStatistics(shard string, now time.Time, statistics *loadStatistics) {
 	known, isKnown := p.exchange.shards[shard]
 	if !isKnown || known.isRestored {
-		// The limits ignore this shard's present load, so they must not wait for minReplanInterval.
-		p.solvedAt, p.exchange.hasNewShard = time.Time{}, true
+		delete(p.exchange.solvedShards, shard)
 	}
-	p.isPlanStale = p.isPlanStale || !isKnown || known.isRestored || !known.At.Equal(imported.At)
-	p.exchange.shards[shard] = importedStatistics{loadStatistics: imported, importedAt: p.exchange.now}
-	return nil
+	if !p.exchange.solvedShards[shard] {
+		// The shard gets no limits before the next solution, so that must not wait for minReplanInterval.
+		p.solvedAt, p.isPlanStale = time.Time{}, true
+	}
+	p.isPlanStale = p.isPlanStale || !known.At.Equal(statistics.At)
+	p.exchange.shards[shard] = importedStatistics{loadStatistics: statistics, importedAt: now}
+}
+
+// keepRole deletes the imports that do not belong to the planner's role: a planner holds either statistics or limits.
+func (e *exchange) keepRole(needsLimits bool) {
+	if needsLimits {
+		clear(e.shards)
+		clear(e.grants)
+		clear(e.solvedShards)
+		clear(e.regions)
+	} else {
+		e.limits, e.caseBudgets, e.partitionBudgets = nil, [caseCount]float64{}, [caseCount]float64{}
+	}
 }
 
 func decodeStatistics(shard string, encoded []byte) (*loadStatistics, error) {
@@ -182,21 +201,23 @@ func (s *loadStatistics) validate(shard string) error {
 }
 
 // ExportLimits returns the encoded fleet limits of the first shard's newest plan: the reply
-// to ImportStatistics. It returns nil while the planner is still learning the loads, or has yet to plan for a new shard.
+// to ImportStatistics. It returns nil while the planner is still learning the loads, and if shard was unknown
+// or silent in that plan: its limits then fit only the other shards into what is left of the budget.
 func (p *Planner) ExportLimits(shard string) []byte {
-	if p.solution == nil || p.isProvisional || p.exchange.hasNewShard {
+	e := &p.exchange
+	if p.isProvisional || !e.solvedShards[shard] {
 		return nil
 	}
 	limits := p.solution.limits
-	limits.ShardBudget = p.exchange.shardBudgets[shard]
-	p.exchange.grants[shard] = [2]grant{p.exchange.grants[shard][1], {limits.ShardBudget, limits.Budget, p.solution.countEdges()}}
+	limits.ShardBudget = e.shardBudgets[shard]
+	e.grants[shard] = [2]grant{e.grants[shard][1], {limits.ShardBudget, limits.Budget, p.solution.countEdges(), e.ownBudget, e.shardBudgets}}
 	return encodeExchange(limits)
 }
 
 // ImportLimits makes the planner of any other shard plan under the fleet's limits, until the
-// next ones arrive. Empty limits are ignored.
-func (p *Planner) ImportLimits(encoded []byte) error {
-	if len(encoded) == 0 {
+// next ones arrive. Empty limits are ignored, and so are any on the first shard.
+func (p *Planner) ImportLimits(now time.Time, encoded []byte) error {
+	if len(encoded) == 0 || !p.config.NeedsLimits {
 		return nil
 	}
 	imported := new(fleetLimits)
@@ -208,7 +229,7 @@ func (p *Planner) ImportLimits(encoded []byte) error {
 	}
 	p.isPlanStale = p.isPlanStale || !reflect.DeepEqual(imported, p.exchange.limits)
 	p.exchange.limits = imported
-	p.exchange.importedAt, p.exchange.partitionBudgets = p.exchange.now, p.exchange.caseBudgets
+	p.exchange.importedAt, p.exchange.partitionBudgets = now, p.exchange.caseBudgets
 	return nil
 }
 
@@ -219,38 +240,30 @@ func (p *Planner) newProblem(fleetContract contract.Contract, own *loadStatistic
 	if p.opposite != nil && p.opposite.solution != nil {
 		result.oppositeUplink = p.opposite.solution.limits.Uplink.Usage
 	}
-	result.silentGrants = map[*loadStatistics]grant{}
 	for _, name := range slices.Sorted(maps.Keys(p.exchange.shards)) {
-		shard := p.exchange.shards[name]
-		result.shards = append(result.shards, shard.loadStatistics)
-		if grants := p.exchange.grants[name]; p.exchange.isSilent(shard.importedAt) && p.config.OtherEdgeCounts[name] > 0 {
-			result.silentGrants[shard.loadStatistics] = slices.MaxFunc(grants[:], func(a, b grant) int { return cmp.Compare(a.Work, b.Work) })
-		}
+		result.shards = append(result.shards, p.exchange.shards[name].loadStatistics)
 	}
+	result.silentGrants, result.liveShare = p.findSilentGrants()
 	return result
-}
-
-// sumSilentGrants returns the work that partitioned shards may take. A grant counts less if the budget for each
-// edge has fallen since, because reserving all of it could leave the other shards nothing.
-func (s *solution) sumSilentGrants() (work float64) {
-	for _, shard := range s.shards {
-		if granted := s.silentGrants[shard]; granted.Work > 0 {
-			work += granted.Work * min(s.limits.Budget/granted.Budget*min(granted.EdgeCount/s.countEdges(), 1), 1)
-		}
-	}
-	return work
 }
 
 // recordFleetSolution takes the first shard's newest solution.
 func (e *exchange) recordFleetSolution(s *solution) {
-	e.hasNewShard = false
-	e.shardBudgets = map[string]float64{}
-	part, regions := *s, s.regions[len(s.shards[0].Regions):]
-	for _, name := range slices.Sorted(maps.Keys(e.shards)) {
-		regionCount := len(e.shards[name].Regions)
+	part, regions := *s, s.regions
+	computeBudget := func(index int) float64 {
+		regionCount := len(s.shards[index].Regions)
 		part.regions, regions = regions[:regionCount], regions[regionCount:]
+		if granted, isSilent := s.silentGrants[index]; isSilent {
+			return s.scaleGrant(granted)
+		}
 		nominalWork := part.computeWork().nominal
-		e.shardBudgets[name] = nominalWork + part.computeSpareAllowance(nominalWork)
+		return nominalWork + part.computeSpareAllowance(nominalWork)
+	}
+	e.ownBudget = computeBudget(0)
+	e.shardBudgets, e.solvedShards = map[string]float64{}, map[string]bool{}
+	for index, name := range slices.Sorted(maps.Keys(e.shards)) {
+		e.shardBudgets[name] = computeBudget(1 + index)
+		e.solvedShards[name] = !e.isSilent(e.shards[name].importedAt)
 	}
 }
 
@@ -266,6 +279,10 @@ func (e *exchange) solveShard(p problem) *solution {
 	own := p.newEnvelope()
 	s.limits.Envelope.median = own.median
 	s.limits.Envelope.ceiling = own.ceiling
+	// A flash crowd raises only this shard's peak. The imported limits cover its return, as caseSurge.
+	if budgets := p.fleetContract.Budgets; budgets.FollowsLoad() && own.peak <= own.median+budgets.SurgeShare*s.limits.Load.High*peakHeadroom {
+		s.limits.Envelope.ceiling = max(budgets.SurgeGrowth, 1) * own.median
+	}
 	s.buildStrata()
 	s.solveRegionTargets()
 	s.applyFleetTarget()
@@ -277,6 +294,7 @@ func (e *exchange) solveShard(p problem) *solution {
 			s.caseBudgets[caseHigh] *= scale
 			s.caseBudgets[caseGrowth] *= scale
 		}
+		s.reserveMinAllowances()
 		s.reduceSlack()
 		s.relaxTargets()
 		s.setAllowances()

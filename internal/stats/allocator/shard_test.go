@@ -32,7 +32,7 @@ func (f *testFleet) planFromHints(now time.Time) {
 func TestLimitsIncludeTheShardThatGetsThem(t *testing.T) {
 	f, now := newTwoShardFleet(t), firstEpoch.Start()
 	f.planFromHints(now)
-	f.check(f.planners[0].ImportStatistics("1", f.planners[1].ExportStatistics(now)))
+	f.check(f.planners[0].ImportStatistics("1", now, f.planners[1].ExportStatistics(now)))
 	if limits := f.planners[0].ExportLimits("1"); limits != nil {
 		t.Errorf("before a plan for the second shard, the limits are %s, expected none", limits)
 	}
@@ -46,10 +46,10 @@ func TestSilentShardDoesNotTakeTheWholeBudget(t *testing.T) {
 	f, now := newTwoShardFleet(t), firstEpoch.Start()
 	f.planners[0].Configure(allocator.Config{Contract: f.fleetContract, Sketch: traffic.SketchKeyed})
 	f.planners[0].Plan(now)
-	f.check(f.planners[1].ImportLimits(f.planners[0].ExportLimits("1")))
+	f.check(f.planners[1].ImportLimits(now, f.planners[0].ExportLimits("1")))
 	f.planners[0].Configure(f.buildConfig(0))
 	f.planFromHints(now)
-	f.check(f.planners[0].ImportStatistics("1", f.planners[1].ExportStatistics(now)))
+	f.check(f.planners[0].ImportStatistics("1", now, f.planners[1].ExportStatistics(now)))
 	readWeight := func() float64 {
 		plan, _, err := allocator.DecodePlan(f.planners[0].CurrentPlan(f.edges[0].ID))
 		f.check(err)
@@ -125,8 +125,8 @@ func TestShardWithoutReportsDoesNotBlockTheOthers(t *testing.T) {
 			for _, edge := range f.edges[:3] {
 				f.findPlanner(edge).ObserveHint(edge.ID, now, edge.baseRate)
 			}
-			f.check(f.planners[0].ImportStatistics("1", f.planners[1].ExportStatistics(now)))
-			f.check(f.planners[1].ImportLimits(f.planners[0].ExportLimits("1")))
+			f.check(f.planners[0].ImportStatistics("1", now, f.planners[1].ExportStatistics(now)))
+			f.check(f.planners[1].ImportLimits(now, f.planners[0].ExportLimits("1")))
 			f.planners[0].Plan(now)
 			f.planners[1].Plan(now)
 		}

@@ -19,8 +19,10 @@ type problem struct {
 	config *Config
 	// shards starts with the planner's own.
 	shards []*loadStatistics
-	// silentGrants has the last grant to each of shards that is partitioned from the first.
-	silentGrants map[*loadStatistics]grant
+	// silentGrants has the last grant to each of shards, by index, that is partitioned from the first.
+	silentGrants map[int]grant
+	// liveShare is the least part of the budget that the solutions behind silentGrants gave to the other shards.
+	liveShare float64
 	// unknownEdgeCount is the number of edges on the shards of which the planner has neither statistics nor limits.
 	unknownEdgeCount int
 	// oppositeUplink is the usage of the other direction.
@@ -109,6 +111,8 @@ type solution struct {
 	caseBudgets [caseCount]float64
 	// startWork is the part of limits.Budget that is reserved for the StartAllowance of all shards' hosts. Only solveFleet sets it.
 	startWork float64
+	// silentWork is the part that is reserved for silentGrants, and minAllowanceWork the part for the other edges' least allowances.
+	silentWork, minAllowanceWork float64
 	// watches is in the contract's order.
 	watches []watchResult
 }
@@ -134,7 +138,9 @@ func (p problem) solveFleet(watches []watch) *solution {
 	s.limits.Scope.MaxWeights = s.findScopeWeights(s.getFleetGoal(), limits.Load)
 	s.buildStrata()
 	s.setBudget(s.chooseBudget())
+	s.reserveSilentGrants()
 	s.reserveStartAllowances()
+	s.reserveMinAllowances()
 	s.limits.SamplesPerByte = s.chooseSamplesPerByte()
 	s.model.samplesPerByte = s.limits.SamplesPerByte
 
@@ -155,15 +161,15 @@ func (p problem) solveFleet(watches []watch) *solution {
 	s.checkWatches()
 	s.setAllowances()
 	w := s.computeWork()
-	s.limits.Work = w.nominal + w.reserved
+	s.limits.Work = w.liveNominal + s.silentWork
 	s.solveListLimits(watches)
 	return s
 }
 
 func (p problem) newSolution(limits fleetLimits) *solution {
 	s := &solution{problem: p, limits: limits, model: newModel(p.sketch, limits.SamplesPerByte, p.usesLists())}
-	for _, shard := range p.shards {
-		_, isSilent := p.silentGrants[shard]
+	for index, shard := range p.shards {
+		_, isSilent := p.silentGrants[index]
 		for i := range shard.Regions {
 			statistics := shard.Regions[i]
 			statistics.Load = limits.Envelope.Baseline.applyTo(statistics.Load)

@@ -101,16 +101,16 @@ func (p *Planner) grantStartWeights() (needsSolution bool) {
 }
 
 // reserveStartAllowances sets limits.StartAllowance and startWork. A joining host's planned load is 0, so a spent budget would
-// allow it one sample in each epoch until its hint is answered. It gets the built-in plan's allowance, within an equal share.
+// allow it few samples in each epoch until its hint is answered. It gets the built-in plan's allowance, within an equal share.
 func (s *solution) reserveStartAllowances() {
 	// One more share keeps the budget feasible if every edge is joining.
-	s.limits.StartAllowance = min(NewBuiltInPlan().Allowance, s.limits.Budget/(s.countEdges()+1))
+	s.limits.StartAllowance = min(NewBuiltInPlan().Allowance, (s.limits.Budget-s.silentWork)/(s.countLiveEdges()+1))
 	if s.shards[0].IsAssumed {
 		return // The assumed load covers the hosts.
 	}
 	for i := range s.regions {
 		for _, group := range s.regions[i].Groups {
-			if group.StartWeight > 1 {
+			if group.StartWeight > 1 && !s.regions[i].isSilent {
 				s.startWork += group.Count * s.limits.StartAllowance
 			}
 		}

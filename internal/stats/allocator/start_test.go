@@ -267,3 +267,41 @@ func TestLimitLargeJoinsInAQuietRegionPassAFixedBudget(t *testing.T) {
 		t.Error("the hosts keep the budget; make this a regular test, and remove the limit from the docs")
 	}
 }
+
+// An edge that starts just before a boundary follows the provisional plan, and assumes its peak.
+func TestSpentBudgetLeavesEveryEdgeAUsefulAllowance(t *testing.T) {
+	const budget, startingLoad = 5000, 300_000
+	edges := appendEdge(appendEdge(appendEdge(nil, "fra", 30_000), "fra", 30_000), "ams", 0)
+	fixed := newBudgetContract(budget, 1)
+	fixed.Budgets.SurgeShare = 0
+	f := newTestFleet(t, fixed, edges, 2).runEpochs(6)
+	f.checkBudget()
+	allowanceSum := 0.0
+	for _, edge := range edges {
+		allowance := f.explainEdge(edge).SampleAllowance
+		if allowanceSum += allowance; allowance*epochSeconds < 256 {
+			t.Errorf("edge %s has an allowance of %.1f samples/s, expected at least 256 an epoch", edge.Name, allowance)
+		}
+	}
+	if allowanceSum > budget {
+		t.Errorf("the allowances sum to %.0f samples/s, expected at most %d", allowanceSum, budget)
+	}
+	f.edges = appendEdge(f.edges, "fra", 0)
+	host := f.edges[len(edges)]
+	host.controller = controller.New()
+	f.planners[0].Configure(f.buildConfig(0))
+	f.exchangePlans(f.epoch.End().Add(-time.Second))
+	if sampleCount := startingLoad * host.controller.ChooseProbability(f.epoch+1); sampleCount < 100 {
+		t.Errorf("the starting edge takes %.2f samples of %d packets, expected at least 100", sampleCount, startingLoad)
+	}
+}
+
+// A stored contract can predate the check of min_packets in a target that is not set.
+func TestPlanDecodesWithAnUnsetTargetOutOfRange(t *testing.T) {
+	stored := contract.Default()
+	stored.Edge = contract.Target{MinPackets: -1}
+	if stored.Validate() == nil {
+		t.Error("Validate() = nil for edge.min_packets -1, expected an error")
+	}
+	newTestFleet(t, stored, appendEdge(nil, "fra", 30_000), 1).runEpochs(2).checkTargets()
+}

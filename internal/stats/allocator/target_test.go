@@ -181,7 +181,7 @@ func BenchmarkExchangeManyRegions(b *testing.B) {
 		for b.Loop() {
 			var message planpb.Statistics
 			testkit.RequireNoError(b, proto.Unmarshal(encoded, &message))
-			testkit.RequireNoError(b, receiver.ImportStatistics("1", &message))
+			testkit.RequireNoError(b, receiver.ImportStatistics("1", now, &message))
 		}
 	})
 }

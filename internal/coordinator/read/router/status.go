@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -77,9 +78,14 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 		return api.Status{}, err
 	}
 	var allocation *allocator.FleetExplanation
+	var shardShortfalls []allocator.Shortfall
 	var calls parallel.WaitGroup
 	if !options.OmitAllocation {
-		calls.Go(func() { allocation = r.fetchAllocation(ctx, options.ListsAllRegions) })
+		calls.Go(func() {
+			if allocation = r.fetchAllocation(ctx, options.ListsAllRegions); allocation == nil {
+				shardShortfalls = r.fetchShardShortfalls(ctx)
+			}
+		})
 	}
 	if !options.OmitShards {
 		r.reports.RefreshReports(ctx)
@@ -99,7 +105,8 @@ func (r *Router) Status(ctx context.Context, options api.StatusOptions) (api.Sta
 		Allocation:    allocation,
 		Layers:        describeLayers(current),
 
-		UncertainSpans: describeUncertainSpans(current),
+		ShardShortfalls: shardShortfalls,
+		UncertainSpans:  describeUncertainSpans(current),
 	}
 	if current.Version() > 0 { // An empty catalog says nothing of the cluster.
 		status.FeatureVersion = current.FeatureVersion()
@@ -153,6 +160,25 @@ func (r *Router) fetchAllocation(ctx context.Context, listsAllRegions bool) *all
 		allocation = allocation.Summarize()
 	}
 	return &allocation
+}
+
+// fetchShardShortfalls returns the unmet targets of this shard's own plan, if another shard plans for it in the layer of ctx.
+func (r *Router) fetchShardShortfalls(ctx context.Context) (shortfalls []allocator.Shortfall) {
+	current, layer := r.store.State().Catalog, query.FindLayer(ctx)
+	if r.shard == current.FindPlanningShard(layer) || !slices.Contains(current.ListLayerShards(layer), r.shard) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, allocationTimeout)
+	defer cancel()
+	own, _ := peercall.ExplainFleet.Call(ctx, r.peers.CallLeader(r.shard), &peerpb.ExplanationRequest{}) // A shard without a leader has no plan.
+	for _, shortfall := range own.SumDirections().Shortfalls {
+		// The shard's summaries alone do not show whether the fleet has missed its target.
+		if shortfall.Scope != allocator.ScopeFleet || shortfall.LimitedBy != allocator.ConstraintUnplannedLoad {
+			shortfall.Reason = fmt.Sprintf("Shard %d is cut off and keeps to its share. %s", r.shard, shortfall.Reason)
+			shortfalls = append(shortfalls, shortfall)
+		}
+	}
+	return shortfalls
 }
 
 // listUnknownEdges returns the sorted unknown edges of all coordinators, except those that a coordinator has yet to copy from current.
