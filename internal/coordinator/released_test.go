@@ -23,6 +23,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/coordinator/control/backups"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
@@ -43,6 +44,15 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	for _, archive := range archives {
 		if strings.HasSuffix(archive, "-late.tar.gz") {
 			runSubtestInVirtualTime(t, filepath.Base(archive), func(t *testing.T) { checkLateArchive(t, archive) })
+			continue
+		} else if strings.HasSuffix(archive, "-site.tar.gz") {
+			runSubtestInVirtualTime(t, filepath.Base(archive)+"/replica", func(t *testing.T) {
+				fixture := extractArchive(t, archive)
+				startReleasedCluster(t, fixture, func(directory string, _ time.Time) error {
+					return os.Rename(filepath.Join(fixture, "replica"), directory)
+				}).expectRecordedAnswers(filepath.Join(fixture, "answers"))
+			})
+			runSubtestInVirtualTime(t, filepath.Base(archive)+"/scheduled backup", func(t *testing.T) { checkScheduledBackup(t, archive) })
 			continue
 		}
 		runSubtestInVirtualTime(t, filepath.Base(archive)+"/replica and spools", func(t *testing.T) {
@@ -65,6 +75,17 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 			node.expectRecordedAnswers(filepath.Join(fixture, "answers"))
 		})
 	}
+}
+
+// checkScheduledBackup expects the archive's answers from the newest of its scheduled backups.
+func checkScheduledBackup(t *testing.T, archive string) {
+	fixture := extractArchive(t, archive)
+	repository := must(backups.Open(backups.Config{Directory: filepath.Join(fixture, "scheduled")}, 0, replica.Config{}))
+	var fetched bytes.Buffer
+	testkit.RequireNoError(t, repository.Fetch(t.Context(), must(repository.List(t.Context()))[0], &fetched))
+	node := startReleasedCluster(t, fixture, func(directory string, now time.Time) error { return replica.Restore(directory, "a", &fetched, now) })
+	must(node.client.ConfirmRosterWithOptions(t.Context(), nothingLost))
+	node.expectRecordedAnswers(filepath.Join(fixture, "answers"))
 }
 
 // checkLateArchive expects history to record the archive's late summaries, and its alert to go on firing.

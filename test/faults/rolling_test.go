@@ -23,8 +23,17 @@ import (
 // TestRollingUpgrade upgrades one coordinator at a time from the previous release, under load. One host's edges are
 // upgraded first and one's last, and half of the edges keep that release.
 func TestRollingUpgrade(t *testing.T) {
-	const releasedVersion = catalog.ThirdFeatureVersion
-	options := newUpgradeOptions(t, previousReleaseCommit)
+	runRollingUpgrade(t, previousReleaseCommit, catalog.ThirdFeatureVersion, errortype.ErrConflict)
+}
+
+// TestRollingUpgradeOfTheLatestRelease is TestRollingUpgrade from a release that has every feature of expectNewFeatures.
+func TestRollingUpgradeOfTheLatestRelease(t *testing.T) {
+	runRollingUpgrade(t, latestReleaseCommit, catalog.FourthFeatureVersion, nil)
+}
+
+// runRollingUpgrade expects featureErr from expectNewFeatures until the upgrade has finished.
+func runRollingUpgrade(t *testing.T, commit string, releasedVersion int, featureErr error) {
+	options := newUpgradeOptions(t, commit)
 	options.hasAlerts = true
 	result := runScripts(t, options, script{faults: slices.Concat(
 		[]fault{{"upgrade a minority", func(i *injector) {
@@ -32,7 +41,7 @@ func TestRollingUpgrade(t *testing.T) {
 			i.upgradeMembers(0, memberCount)
 			i.runEpochWithLeaders(false)
 			i.runEpochWithLeaders(true)
-			i.expectNewFeatures(errortype.ErrConflict, i.members[0], i.members[memberCount])
+			i.expectNewFeatures(featureErr, i.members[0], i.members[memberCount])
 		}}},
 		findFaults(t, "replace the customer map"),
 		[]fault{{"upgrade one shard", func(i *injector) {
@@ -43,7 +52,7 @@ func TestRollingUpgrade(t *testing.T) {
 		[]fault{{"finish the upgrade", func(i *injector) {
 			sleepAcrossBoundary()
 			i.expectFeatureVersions(releasedVersion, catalog.FeatureVersion)
-			i.expectNewFeatures(errortype.ErrConflict, i.members[0], i.members[memberCount])
+			i.expectNewFeatures(featureErr, i.members[0], i.members[memberCount])
 			i.moveRegionsAndBack()
 			i.upgradeMembers(2)
 			i.expectFeatureVersions(catalog.FeatureVersion, catalog.FeatureVersion)

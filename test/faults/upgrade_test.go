@@ -22,10 +22,11 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// This build runs beside the previous release, and opens the data of an older one.
+// This build runs beside the last two releases, and opens the data of an older one.
 const (
 	olderReleaseCommit    = "2b44958"
 	previousReleaseCommit = "94e35a2e"
+	latestReleaseCommit   = "069217c1"
 )
 
 // release is the binaries of a commit. Its test binary hosts released edges for this harness.
@@ -95,8 +96,8 @@ func buildRelease(t *testing.T, commit string) *release {
 // provisionRelease runs the released init, which gives each coordinator three consecutive ports.
 func (c *harness) provisionRelease(directory string) (files provision.Cluster) {
 	arguments := []string{"init", directory}
-	// The upgrades from both releases run at once, on one address.
-	firstPort := map[string]int{olderReleaseCommit: 9500, previousReleaseCommit: 9600}[c.release.commit]
+	// The upgrades from all releases run at once, on one address.
+	firstPort := map[string]int{olderReleaseCommit: 9500, previousReleaseCommit: 9600, latestReleaseCommit: 9700}[c.release.commit]
 	for shard := range c.shardCount {
 		var nodes []string
 		for index := shard * memberCount; index < (shard+1)*memberCount; index++ {

@@ -1,20 +1,21 @@
 #!/usr/bin/env bash
-# Usage: unshare -n record.sh RELEASED_BINARY keyed|count|late OUTPUT_ARCHIVE
+# Usage: unshare -n record.sh RELEASED_BINARY keyed|count|late|site OUTPUT_ARCHIVE
 #
 # Runs a coordinator and two edges of a released binary for about four minutes, and archives
 # their stored data with that binary's answers. It needs python3 and curl, and its own
 # network namespace, because it uses the default ports. With `late`, the data has a firing
-# alert, and late summaries that history has yet to record.
+# alert, and late summaries that history has yet to record. With `site`, it has a relay's
+# bundles, a segment, sample rows and a scheduled backup, which need release 069217c1.
 set -euo pipefail
 binary=$(realpath "$1") sketch=$2 archive=$(realpath "$3")
 ip link set lo up
 cd "$(mktemp -d)"
 mkdir output
 
-python3 - <<'PYTHON'
-import random, struct
+python3 - "$sketch" <<'PYTHON'
+import random, struct, sys
 random.seed(1)
-for name in ("fra-1", "syd-1"):
+for name in ("fra-1", "syd-1", "fra-2"):
     with open(name + ".pcap", "wb") as capture:
         capture.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 96, 1))
         for index in range(4000):
@@ -27,6 +28,10 @@ for name in ("fra-1", "syd-1"):
                 header = b"\x86\xdd\x60" + bytes(5) + b"\x11\x40" + prefix + bytes((source,)) + bytes(10) + prefix + b"\xff" + bytes(10)
             frame = bytes(12) + header + udp
             capture.write(struct.pack("<IIII", 1 + index // 10, index % 10 * 100000, len(frame), random.randrange(64, 1515)) + frame)
+            # One burst of sources makes a command large enough for a segment.
+            for source in random.sample(range(1 << 16), 4000) if (sys.argv[1], name, index) == ("site", "fra-2", 450) else ():
+                frame = bytes(12) + b"\x08\x00\x45" + bytes(8) + b"\x11\0\0" + struct.pack(">BHB", 10, source, 1) + bytes((203, 0, 113, 1)) + udp
+                capture.write(struct.pack("<IIII", 1 + index // 10, 0, len(frame), random.randrange(64, 1515)) + frame)
 PYTHON
 printf 'prefix,customer\n203.0.113.1/32,acme\n203.0.113.2/32,b+c\n2001:db8:ff::/48,acme\n' >customers.csv
 
@@ -34,8 +39,13 @@ url=http://127.0.0.1:7700/api/v1
 admin=(--config cluster/client.yaml)
 options=(--sketch "$sketch")
 if [[ $sketch == late ]]; then options=(--retention 30s); fi
+if [[ $sketch == site ]]; then options=(); fi
 "$binary" init cluster --shard a=127.0.0.1 "${options[@]}" --anonymous-reads
 config=$(find cluster -name coordinator.yaml)
+if [[ $sketch == site ]]; then
+	mkdir output/scheduled
+	echo "backups: {directory: $PWD/output/scheduled, interval: 1m}" >>"$config"
+fi
 start_coordinator() {
 	"$binary" coordinator --config "$config" 2>>coordinator.log &
 	coordinator=$!
@@ -97,14 +107,36 @@ record_late_summaries() {
 	done
 	stop $coordinator
 }
+record_site() {
+	"$binary" fleet add fra-2 --region fra "${admin[@]}"
+	"$binary" fleet relay add fra-a --region fra --address 127.0.0.1:7703 "${admin[@]}"
+	"$binary" relay --credential credentials/fra-a.relay 2>>relay.log &
+	others=($! "${edges[@]}")
+	start_edges fra-2
+	minute=$((($(get_epoch) + 2 + 5) / 6 * 6))
+	# Sample rows are readable 80 s after their epoch at the latest.
+	wait_for_epoch $((minute + 15)) 5
+	stop "${edges[@]}" "${others[@]}"
+	for epoch in $((minute + 1)) $((minute + 4)); do
+		record_epoch answers $epoch
+		record answers "top?epoch=$epoch&dimension=src_prefix&edge=fra-1"
+	done
+	times="start=$(format_epoch $minute)&end=$(format_epoch $((minute + 6)))"
+	for parameters in dimension={src_prefix,customer,edge} dimension={dst_addr,protocol%2Bsrc_port}\&source=rows; do
+		record answers "top?$times&$parameters"
+	done
+	# The next scheduled backup has all of that.
+	sleep 75
+	crash_coordinator
+}
 
 start_coordinator
 "$binary" customers set customers.csv "${admin[@]}"
 "$binary" fleet add fra-1 --region fra "${admin[@]}"
 "$binary" fleet add syd-1 syd-2 --region syd "${admin[@]}"
 start_edges fra-1 syd-1
-if [[ $sketch == late ]]; then
-	record_late_summaries
+if [[ $sketch == late || $sketch == site ]]; then
+	if [[ $sketch == late ]]; then record_late_summaries; else record_site; fi
 	write_archive
 	exit
 fi
