@@ -685,8 +685,10 @@ type Identity struct {
 	SkippedNames []string `protobuf:"bytes,6,rep,name=skipped_names,json=skippedNames,proto3" json:"skipped_names,omitempty"`
 	// Newer generations beside which this one has had a leader. The member never adopts them.
 	OutlivedGenerations []uint64 `protobuf:"varint,7,rep,packed,name=outlived_generations,json=outlivedGenerations,proto3" json:"outlived_generations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set from the write that raises generation until the state has recorded that. Every start completes it first.
+	UnfinishedOverride *UnfinishedOverride `protobuf:"bytes,8,opt,name=unfinished_override,json=unfinishedOverride,proto3" json:"unfinished_override,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -768,6 +770,67 @@ func (x *Identity) GetOutlivedGenerations() []uint64 {
 	return nil
 }
 
+func (x *Identity) GetUnfinishedOverride() *UnfinishedOverride {
+	if x != nil {
+		return x.UnfinishedOverride
+	}
+	return nil
+}
+
+// UnfinishedOverride is what a restore or a forced recovery has yet to write to the state.
+type UnfinishedOverride struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Membership *Membership            `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The backup's time, or zero.
+	BackupUnixNanoseconds int64 `protobuf:"varint,2,opt,name=backup_unix_nanoseconds,json=backupUnixNanoseconds,proto3" json:"backup_unix_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *UnfinishedOverride) Reset() {
+	*x = UnfinishedOverride{}
+	mi := &file_replicapb_replica_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfinishedOverride) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfinishedOverride) ProtoMessage() {}
+
+func (x *UnfinishedOverride) ProtoReflect() protoreflect.Message {
+	mi := &file_replicapb_replica_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfinishedOverride.ProtoReflect.Descriptor instead.
+func (*UnfinishedOverride) Descriptor() ([]byte, []int) {
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UnfinishedOverride) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *UnfinishedOverride) GetBackupUnixNanoseconds() int64 {
+	if x != nil {
+		return x.BackupUnixNanoseconds
+	}
+	return 0
+}
+
 // AppliedState is stored with the state machine's keys, and written with each command.
 type AppliedState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -779,7 +842,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replicapb_replica_proto_msgTypes[10]
+	mi := &file_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +854,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[10]
+	mi := &file_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +867,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppliedState) GetPosition() *Position {
@@ -844,7 +907,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replicapb_replica_proto_msgTypes[11]
+	mi := &file_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +919,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[11]
+	mi := &file_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +932,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chunk) GetEnvelope() *Envelope {
@@ -942,7 +1005,7 @@ type RangeDigest struct {
 
 func (x *RangeDigest) Reset() {
 	*x = RangeDigest{}
-	mi := &file_replicapb_replica_proto_msgTypes[12]
+	mi := &file_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1017,7 @@ func (x *RangeDigest) String() string {
 func (*RangeDigest) ProtoMessage() {}
 
 func (x *RangeDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_replicapb_replica_proto_msgTypes[12]
+	mi := &file_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1030,7 @@ func (x *RangeDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeDigest.ProtoReflect.Descriptor instead.
 func (*RangeDigest) Descriptor() ([]byte, []int) {
-	return file_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeDigest) GetEndKey() []byte {
@@ -1060,7 +1123,7 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xde\x02\n" +
 	"\bIdentity\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1e\n" +
 	"\n" +
@@ -1072,7 +1135,13 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2 .sketchmon.replica.v2.MembershipR\n" +
 	"membership\x12#\n" +
 	"\rskipped_names\x18\x06 \x03(\tR\fskippedNames\x121\n" +
-	"\x14outlived_generations\x18\a \x03(\x04R\x13outlivedGenerations\"\x8c\x01\n" +
+	"\x14outlived_generations\x18\a \x03(\x04R\x13outlivedGenerations\x12Y\n" +
+	"\x13unfinished_override\x18\b \x01(\v2(.sketchmon.replica.v2.UnfinishedOverrideR\x12unfinishedOverride\"\x8e\x01\n" +
+	"\x12UnfinishedOverride\x12@\n" +
+	"\n" +
+	"membership\x18\x01 \x01(\v2 .sketchmon.replica.v2.MembershipR\n" +
+	"membership\x126\n" +
+	"\x17backup_unix_nanoseconds\x18\x02 \x01(\x03R\x15backupUnixNanoseconds\"\x8c\x01\n" +
 	"\fAppliedState\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.sketchmon.replica.v2.PositionR\bposition\x12@\n" +
 	"\n" +
@@ -1112,52 +1181,55 @@ func file_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_replicapb_replica_proto_rawDescData
 }
 
-var file_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replicapb_replica_proto_goTypes = []any{
-	(*Done)(nil),             // 0: sketchmon.replica.v2.Done
-	(*KeepAliveRequest)(nil), // 1: sketchmon.replica.v2.KeepAliveRequest
-	(*BackupRequest)(nil),    // 2: sketchmon.replica.v2.BackupRequest
-	(*Envelope)(nil),         // 3: sketchmon.replica.v2.Envelope
-	(*Probe)(nil),            // 4: sketchmon.replica.v2.Probe
-	(*ProbeReply)(nil),       // 5: sketchmon.replica.v2.ProbeReply
-	(*Position)(nil),         // 6: sketchmon.replica.v2.Position
-	(*Membership)(nil),       // 7: sketchmon.replica.v2.Membership
-	(*Member)(nil),           // 8: sketchmon.replica.v2.Member
-	(*Identity)(nil),         // 9: sketchmon.replica.v2.Identity
-	(*AppliedState)(nil),     // 10: sketchmon.replica.v2.AppliedState
-	(*Chunk)(nil),            // 11: sketchmon.replica.v2.Chunk
-	(*RangeDigest)(nil),      // 12: sketchmon.replica.v2.RangeDigest
-	nil,                      // 13: sketchmon.replica.v2.Probe.MetadataEntry
-	nil,                      // 14: sketchmon.replica.v2.Member.MetadataEntry
+	(*Done)(nil),               // 0: sketchmon.replica.v2.Done
+	(*KeepAliveRequest)(nil),   // 1: sketchmon.replica.v2.KeepAliveRequest
+	(*BackupRequest)(nil),      // 2: sketchmon.replica.v2.BackupRequest
+	(*Envelope)(nil),           // 3: sketchmon.replica.v2.Envelope
+	(*Probe)(nil),              // 4: sketchmon.replica.v2.Probe
+	(*ProbeReply)(nil),         // 5: sketchmon.replica.v2.ProbeReply
+	(*Position)(nil),           // 6: sketchmon.replica.v2.Position
+	(*Membership)(nil),         // 7: sketchmon.replica.v2.Membership
+	(*Member)(nil),             // 8: sketchmon.replica.v2.Member
+	(*Identity)(nil),           // 9: sketchmon.replica.v2.Identity
+	(*UnfinishedOverride)(nil), // 10: sketchmon.replica.v2.UnfinishedOverride
+	(*AppliedState)(nil),       // 11: sketchmon.replica.v2.AppliedState
+	(*Chunk)(nil),              // 12: sketchmon.replica.v2.Chunk
+	(*RangeDigest)(nil),        // 13: sketchmon.replica.v2.RangeDigest
+	nil,                        // 14: sketchmon.replica.v2.Probe.MetadataEntry
+	nil,                        // 15: sketchmon.replica.v2.Member.MetadataEntry
 }
 var file_replicapb_replica_proto_depIdxs = []int32{
 	4,  // 0: sketchmon.replica.v2.Envelope.probe:type_name -> sketchmon.replica.v2.Probe
 	5,  // 1: sketchmon.replica.v2.Envelope.probe_reply:type_name -> sketchmon.replica.v2.ProbeReply
 	6,  // 2: sketchmon.replica.v2.Envelope.last:type_name -> sketchmon.replica.v2.Position
-	13, // 3: sketchmon.replica.v2.Probe.metadata:type_name -> sketchmon.replica.v2.Probe.MetadataEntry
+	14, // 3: sketchmon.replica.v2.Probe.metadata:type_name -> sketchmon.replica.v2.Probe.MetadataEntry
 	6,  // 4: sketchmon.replica.v2.ProbeReply.last:type_name -> sketchmon.replica.v2.Position
 	7,  // 5: sketchmon.replica.v2.ProbeReply.membership:type_name -> sketchmon.replica.v2.Membership
 	8,  // 6: sketchmon.replica.v2.Membership.members:type_name -> sketchmon.replica.v2.Member
-	14, // 7: sketchmon.replica.v2.Member.metadata:type_name -> sketchmon.replica.v2.Member.MetadataEntry
+	15, // 7: sketchmon.replica.v2.Member.metadata:type_name -> sketchmon.replica.v2.Member.MetadataEntry
 	7,  // 8: sketchmon.replica.v2.Identity.membership:type_name -> sketchmon.replica.v2.Membership
-	6,  // 9: sketchmon.replica.v2.AppliedState.position:type_name -> sketchmon.replica.v2.Position
-	7,  // 10: sketchmon.replica.v2.AppliedState.membership:type_name -> sketchmon.replica.v2.Membership
-	3,  // 11: sketchmon.replica.v2.Chunk.envelope:type_name -> sketchmon.replica.v2.Envelope
-	3,  // 12: sketchmon.replica.v2.Peer.Send:input_type -> sketchmon.replica.v2.Envelope
-	11, // 13: sketchmon.replica.v2.Peer.InstallSnapshot:input_type -> sketchmon.replica.v2.Chunk
-	11, // 14: sketchmon.replica.v2.Peer.UpdateSnapshot:input_type -> sketchmon.replica.v2.Chunk
-	2,  // 15: sketchmon.replica.v2.Peer.Backup:input_type -> sketchmon.replica.v2.BackupRequest
-	1,  // 16: sketchmon.replica.v2.Peer.KeepAlive:input_type -> sketchmon.replica.v2.KeepAliveRequest
-	0,  // 17: sketchmon.replica.v2.Peer.Send:output_type -> sketchmon.replica.v2.Done
-	0,  // 18: sketchmon.replica.v2.Peer.InstallSnapshot:output_type -> sketchmon.replica.v2.Done
-	12, // 19: sketchmon.replica.v2.Peer.UpdateSnapshot:output_type -> sketchmon.replica.v2.RangeDigest
-	11, // 20: sketchmon.replica.v2.Peer.Backup:output_type -> sketchmon.replica.v2.Chunk
-	0,  // 21: sketchmon.replica.v2.Peer.KeepAlive:output_type -> sketchmon.replica.v2.Done
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 9: sketchmon.replica.v2.Identity.unfinished_override:type_name -> sketchmon.replica.v2.UnfinishedOverride
+	7,  // 10: sketchmon.replica.v2.UnfinishedOverride.membership:type_name -> sketchmon.replica.v2.Membership
+	6,  // 11: sketchmon.replica.v2.AppliedState.position:type_name -> sketchmon.replica.v2.Position
+	7,  // 12: sketchmon.replica.v2.AppliedState.membership:type_name -> sketchmon.replica.v2.Membership
+	3,  // 13: sketchmon.replica.v2.Chunk.envelope:type_name -> sketchmon.replica.v2.Envelope
+	3,  // 14: sketchmon.replica.v2.Peer.Send:input_type -> sketchmon.replica.v2.Envelope
+	12, // 15: sketchmon.replica.v2.Peer.InstallSnapshot:input_type -> sketchmon.replica.v2.Chunk
+	12, // 16: sketchmon.replica.v2.Peer.UpdateSnapshot:input_type -> sketchmon.replica.v2.Chunk
+	2,  // 17: sketchmon.replica.v2.Peer.Backup:input_type -> sketchmon.replica.v2.BackupRequest
+	1,  // 18: sketchmon.replica.v2.Peer.KeepAlive:input_type -> sketchmon.replica.v2.KeepAliveRequest
+	0,  // 19: sketchmon.replica.v2.Peer.Send:output_type -> sketchmon.replica.v2.Done
+	0,  // 20: sketchmon.replica.v2.Peer.InstallSnapshot:output_type -> sketchmon.replica.v2.Done
+	13, // 21: sketchmon.replica.v2.Peer.UpdateSnapshot:output_type -> sketchmon.replica.v2.RangeDigest
+	12, // 22: sketchmon.replica.v2.Peer.Backup:output_type -> sketchmon.replica.v2.Chunk
+	0,  // 23: sketchmon.replica.v2.Peer.KeepAlive:output_type -> sketchmon.replica.v2.Done
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replicapb_replica_proto_init() }
@@ -1172,7 +1244,7 @@ func file_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicapb_replica_proto_rawDesc), len(file_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

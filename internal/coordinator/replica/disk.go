@@ -182,6 +182,9 @@ func (d *disk) load() (storedState, error) {
 	if err := readRecord(d.state, appliedKey, stored.applied); err != nil {
 		return storedState{}, err
 	}
+	if err := d.finishOverride(stored); err != nil {
+		return storedState{}, err
+	}
 	applied := decodePosition(stored.applied.Position)
 	state := &log.hardState
 	switch {

@@ -127,20 +127,37 @@ func (d *disk) startGeneration(stored storedState, now time.Time, backupNanoseco
 			identity.SkippedNames = append(identity.SkippedNames, member.Name)
 		}
 	}
-	// The generation comes first: a sole voter in the old one would split the group.
+	// This one write decides the override. A sole voter in the old generation would split the group, and a
+	// generation without recoveryKey would count as activated.
+	identity.UnfinishedOverride = &replicapb.UnfinishedOverride{Membership: membership, BackupUnixNanoseconds: backupNanoseconds}
 	if err := d.log.write(&logWrite{identity: identity, hardState: state}); err != nil {
 		return err
 	}
+	stored.log.hardState = state
+	return d.finishOverride(stored)
+}
+
+// finishOverride writes the UnfinishedOverride of stored, if it has one, to the state. It can be repeated after a crash.
+func (d *disk) finishOverride(stored storedState) error {
+	override := stored.identity.GetUnfinishedOverride()
+	if override == nil {
+		return nil
+	}
 	batch := d.state.NewBatch()
 	defer batch.Close()
-	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, identity.Generation), uint64(backupNanoseconds))
+	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, stored.identity.Generation), uint64(override.BackupUnixNanoseconds))
 	if err := batch.Set(recoveryKey, value, nil); err != nil {
 		return err
 	}
-	if err := commitState(batch, &replicapb.AppliedState{Position: stored.applied.Position, Membership: membership}); err != nil {
+	stored.applied.Membership = override.Membership
+	if err := commitState(batch, stored.applied); err != nil {
 		return err
 	}
-	return d.flushState(d.ctx)
+	if err := d.flushState(d.ctx); err != nil {
+		return err
+	}
+	stored.identity.UnfinishedOverride = nil
+	return d.log.write(&logWrite{identity: stored.identity, hardState: stored.log.hardState})
 }
 
 // editData opens the data of a member that has received the state.
