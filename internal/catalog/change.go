@@ -101,6 +101,9 @@ type Change struct {
 	// OpenEpoch is the first epoch that had neither ended nor a summary when the shard applied
 	// the change. It is 0 in the changes of release b89c8a0.
 	OpenEpoch traffic.Epoch `json:"open_epoch,omitempty"`
+	// RosterChangeCount is the number of changes up to this one for which HasDatedRecords holds, among those that
+	// the shard has applied with feature version 5 or above.
+	RosterChangeCount uint64 `json:"roster_change_count,omitempty"`
 	// Delay is set, before feature version 4, if the shard had already accepted a summary for FirstEpoch.
 	Delay *Delay `json:"delay,omitempty"`
 	// WidenedEdges lists the edges whose dates in a copied change the shard has widened to its summaries, in feature version 3.
@@ -136,6 +139,12 @@ func (c Change) IsEmpty() bool {
 		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
 		len(c.Shards)+len(c.JoinTokens)+len(c.Labels)+len(c.Amendments) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
 		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
+}
+
+// HasDatedRecords reports whether the change adds to the past rosters, contracts or schemas, which a catalog holds until Prune.
+func (c Change) HasDatedRecords() bool {
+	return c.Contract != nil || c.Schema != nil ||
+		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.Moves) > 0
 }
 
 // Apply modifies the catalog. It changes nothing if it returns an error.

@@ -141,6 +141,8 @@ func (c *Catalog) PrepareActivation(restored []RestoredShard, currentEpoch traff
 		change.Activation.Shards = append(change.Activation.Shards, shard.ShardActivation)
 		firstEpoch := min(shard.BlindEpoch, currentEpoch)
 		if shard.Shard == FirstShard {
+			// A shard of an earlier feature version would take the skipped versions for changes, and prune the archive's roster.
+			change.FeatureVersion = FifthFeatureVersion
 			change.BaseVersion, change.Version = c.version, max(change.Version, shard.Generation/generationsPerVersion)
 			change.NextEdgeID = c.nextEdgeID + lostIDCount + lostIDsPerEpoch*traffic.EdgeID((currentEpoch-firstEpoch)%maxLostEpochCount)
 			if c.unconfirmedEpoch != nil {

@@ -156,7 +156,7 @@ func (s *Syncer) SealShard(ctx context.Context, request *peerpb.Seal) (*peerpb.M
 		return nil, err
 	}
 	if request.Generation != 0 {
-		if err := s.features.CheckShardFeatures(catalog.FourthFeatureVersion); err != nil {
+		if err := s.features.CheckShardFeatures(catalog.FifthFeatureVersion); err != nil {
 			return nil, err
 		}
 		if err := s.log.ProposeCommand(ctx, store.EncodeSeal(request.Generation)); err != nil {

@@ -143,13 +143,17 @@ func (p activationPlan) check() error {
 	if source.CatalogVersion == 0 {
 		return newConflict("no shard has a catalog; restore a backup of at least one")
 	}
+	requiredVersion := catalog.FourthFeatureVersion
+	if first.IsRestored {
+		requiredVersion = catalog.FifthFeatureVersion
+	}
 	for _, leader := range p.listLeaders() {
 		// The log of an active shard grows during the survey, so only that of a copy can be compared with an active first shard's.
 		isCompared := first.IsRestored || leader.IsRestored
 		switch active := source.recoveries.FindActivation(int(leader.Shard)).Generation; {
 		case leader.ClusterId != "" && leader.ClusterId != source.ClusterId:
 			return newConflict("shards %d and %d have the data of different clusters", leader.Shard, source.Shard)
-		case !leader.IsRestored && leader.FeatureVersion < catalog.FourthFeatureVersion:
+		case !leader.IsRestored && int(leader.FeatureVersion) < requiredVersion:
 			return fmt.Errorf("%w: shard %d has feature version %d; upgrade all its coordinators", errortype.ErrNotReady, leader.Shard, leader.FeatureVersion)
 		case isCompared && (leader.CatalogVersion > source.CatalogVersion || source.recoveries.Excludes(leader.CatalogVersion)):
 			return newConflict("shard %d has version %d of the catalog, which an earlier recovery has discarded; "+

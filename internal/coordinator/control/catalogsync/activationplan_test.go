@@ -71,6 +71,8 @@ func TestPlanRefusesWhatCouldForkTheCatalog(t *testing.T) {
 			errortype.ErrConflict, "different clusters"},
 		"an unfinished upgrade": {2, survey{members: members{newLeader(0, 5, restored), newLeader(1, 5, func(m *surveyedMember) { m.FeatureVersion = 3 })}},
 			errortype.ErrNotReady, "upgrade"},
+		"a shard that would prune its archive": {2, survey{members: members{newLeader(0, 5, restored), newLeader(1, 5, func(m *surveyedMember) { m.FeatureVersion = 4 })}},
+			errortype.ErrNotReady, "upgrade"},
 		"no catalog": {1, survey{members: members{newLeader(0, 0, restored)}}, errortype.ErrConflict, "no shard has a catalog"},
 
 		"a longer log":               {2, survey{members: members{newLeader(0, 5, restored), newLeader(1, 101, recovered, active)}}, nil, ""},

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 	}
 	for index := range changes {
 		change := &changes[index]
-		change.Delay, change.Rollback, change.WidenedEdges = nil, nil, nil
+		change.Delay, change.Rollback, change.WidenedEdges, change.RosterChangeCount = nil, nil, nil, 0
 		if change.OpenEpoch != 0 {
 			change.OpenEpoch = max(change.OpenEpoch, firstEmptyEpoch)
 		}
@@ -97,6 +98,10 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 		if err := u.discardChanges(previous, rollbackVersion, &changes[len(changes)-1]); err != nil {
 			return err
 		}
+	}
+	rosterChangeCount, err := u.countRosterChanges(changes)
+	if err != nil {
+		return err
 	}
 	for _, change := range changes {
 		if err := errors.Join(WriteChange(u.batch, change), u.writeAuditEntry(change)); err != nil {
@@ -118,7 +123,7 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 	}
 	// Compaction would read the discarded changes, since it does not see the batch.
 	if !isRollback && u.state.Catalog.Version()/compactionInterval > previousVersion/compactionInterval {
-		return u.compactChanges()
+		return u.compactChanges(rosterChangeCount)
 	}
 	return nil
 }
@@ -222,13 +227,32 @@ const (
 	maxCompactedCount = 4 * compactionInterval
 	// changeRetention is 31 days, in epochs before State.Cutoff. It exceeds the retention of hours in history.
 	changeRetention = 31 * traffic.EpochsPerDay
-	// maxArchivedChangeCount limits the changes that are retained only for history's archive, and so the memory of an autoscaled fleet.
+	// maxArchivedChangeCount limits the changes with dated records that are retained only for history's archive,
+	// and so the memory of an autoscaled fleet.
 	maxArchivedChangeCount = 1 << 18
 )
 
+// countRosterChanges sets the RosterChangeCount of changes, and stores and returns that of the last.
+func (u *update) countRosterChanges(changes []catalog.Change) (count uint64, err error) {
+	if u.state.FeatureVersion < catalog.FifthFeatureVersion {
+		return 0, nil
+	}
+	err = scanPrefix(u.db, prefixRosterChangeCount, func(_, value []byte) error {
+		count = binary.BigEndian.Uint64(value)
+		return nil
+	})
+	for index := range changes {
+		if changes[index].HasDatedRecords() {
+			count++
+		}
+		changes[index].RosterChangeCount = count
+	}
+	return count, errors.Join(err, u.batch.Set([]byte{prefixRosterChangeCount}, binary.BigEndian.AppendUint64(nil, count), nil))
+}
+
 // compactChanges replaces the oldest changes, as far as they are past changeRetention and
 // before the first five-minute period that this shard may answer for, by their snapshot. The newest changes stay as long as the archive.
-func (u *update) compactChanges() error {
+func (u *update) compactChanges(rosterChangeCount uint64) error {
 	firstReport, err := history.FindFirstReport(u.db)
 	if u.state.FeatureVersion >= catalog.ThirdFeatureVersion {
 		firstReport, err = history.BoundFirstReport(u.db, u.state.Cutoff)
@@ -242,7 +266,11 @@ func (u *update) compactChanges() error {
 	changeCount := 0
 	err = scanChanges(u.db, 0, func(change catalog.Change, _ int) error {
 		epoch := max(lastEpoch, change.FirstEpoch, change.OpenEpoch)
-		isArchived := epoch >= firstArchive && change.Version+maxArchivedChangeCount > u.state.Catalog.Version()
+		laterCount := rosterChangeCount - change.RosterChangeCount
+		if u.state.FeatureVersion < catalog.FifthFeatureVersion {
+			laterCount = u.state.Catalog.Version() - min(change.Version, u.state.Catalog.Version())
+		}
+		isArchived := epoch >= firstArchive && laterCount < maxArchivedChangeCount
 		if epoch >= min(u.state.Cutoff-changeRetention, firstReport) || isArchived || changeCount == maxCompactedCount {
 			return errStopScan
 		}

@@ -29,6 +29,7 @@ const (
 	prefixPendingAmendment   = 'p'
 	prefixRetirement         = 'q'
 	prefixSeal               = 'z'
+	prefixRosterChangeCount  = 'n'
 )
 
 // encodeKey returns prefix followed by each field in big-endian order, so that keys sort by their fields.
