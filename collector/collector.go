@@ -20,7 +20,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/edge/join"
-	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/edge/packet"
 	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
@@ -139,9 +138,9 @@ func New(config Config) (_ *Collector, err error) {
 		},
 	}
 	maxPacketBytes := cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes)
-	c.meter = c.newMeter(meter.NewLive(maxPacketBytes, time.Now))
+	c.meter = c.newMeter(maxPacketBytes, time.Now)
 	if config.CountsEgress {
-		c.egressMeter = c.newMeter(meter.NewLive(maxPacketBytes, time.Now))
+		c.egressMeter = c.newMeter(maxPacketBytes, time.Now)
 		c.egressMeter.Direction = traffic.Egress
 		c.config.EgressInput = c.egressMeter
 	}

@@ -37,7 +37,7 @@ type Packet struct {
 // Worker counts the packets of one goroutine, in the epoch of each call. Its methods
 // wait for no lock, and allocate only to grow the tables of alert rules. A Worker is not safe for concurrent use.
 //
-// Each Worker needs a call in every epoch, for which an empty batch suffices. Without one, its loop may
+// Each Worker needs a call at least every 10 s, for which an empty batch suffices. Without one, its loop may
 // have hung, so answers list the edge as degraded. See AllowSilence.
 type Worker struct {
 	meter      *meter.LiveMeter
@@ -47,6 +47,8 @@ type Worker struct {
 	// emptyCallEpoch is that of the last call that counted no packet. The meter shows the other calls.
 	emptyCallEpoch atomic.Int64
 	allowsSilence  atomic.Bool
+	// hasNewCall is set by every call, and cleared by watchedMeter.PacketCount.
+	hasNewCall atomic.Bool
 }
 
 // Interface names a link of the edge. It is immutable.
@@ -71,7 +73,7 @@ func (w *Worker) ObserveFrames(frames [][]byte) {
 // ObserveCustomerFrames is ObserveFrames for frames of one customer, such as those of one
 // connection. customerName is as Packet.Customer.
 func (w *Worker) ObserveCustomerFrames(customerName string, frames [][]byte) {
-	if len(frames) == 0 {
+	if w.recordCall(); len(frames) == 0 {
 		w.recordEmptyCall()
 	} else if w.meter.RecordNamedFrames(w.worker, customerName, frames) {
 		w.unknown.record(customerName)
@@ -82,7 +84,7 @@ func (w *Worker) ObserveCustomerFrames(customerName string, frames [][]byte) {
 // ascending indexes of the sampled ones only. describe must not use the Worker. If it
 // blocks for 250 ms past the end of the epoch, answers list the edge as missing.
 func (w *Worker) ObservePackets(packetCount int, describe func(index int) Packet) {
-	if packetCount <= 0 {
+	if w.recordCall(); packetCount <= 0 {
 		w.recordEmptyCall()
 		return // A refused Begin would make the epoch Missing.
 	}
@@ -161,7 +163,14 @@ func (w *Worker) ReportRestart() {
 // loop that blocks without a timeout, or that has handled its last packet. If such a loop hangs, it counts as 0.
 func (w *Worker) AllowSilence() { w.allowsSilence.Store(true) }
 
+func (w *Worker) recordCall() {
+	if !w.hasNewCall.Load() {
+		w.hasNewCall.Store(true)
+	}
+}
+
 func (w *Worker) recordEmptyCall() {
+	w.recordCall()
 	// A load is cheaper than a store for a loop that polls.
 	if epoch := int64(w.meter.CurrentEpoch()); w.emptyCallEpoch.Load() != epoch {
 		w.emptyCallEpoch.Store(epoch)

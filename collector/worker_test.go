@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"math"
@@ -27,6 +28,8 @@ type fixture struct {
 	Collector
 	*Worker
 	settings meter.Settings
+	// remaining is the time until the end of the epoch. Zero selects a second.
+	remaining time.Duration
 }
 
 func newFixture(t *testing.T, probability float64) *fixture {
@@ -38,7 +41,7 @@ func newFixture(t *testing.T, probability float64) *fixture {
 	f := &fixture{settings: meter.Settings{Probability: probability, Schema: schema, Customers: customers}}
 	f.settings.Samples, err = samples.NewMemory(samples.Config{}, 1, 1)
 	testkit.RequireNoError(t, err)
-	f.Collector.meter = f.newMeter(meter.NewLive(1514, func() time.Time { return f.settings.Epoch.End().Add(-time.Second) }))
+	f.Collector.meter = f.newMeter(1514, func() time.Time { return f.settings.Epoch.End().Add(-cmp.Or(f.remaining, time.Second)) })
 	f.Worker = f.NewWorker()
 	f.Collector.meter.Schedule(f.settings)
 	return f
@@ -350,6 +353,25 @@ func TestEpochInWhichAHungWorkerResumesIsDegraded(t *testing.T) {
 		}
 		if m := f.closeEpoch(); m.PacketCount != epoch.packetCount || m.LostPackets != epoch.expectedLoss {
 			t.Errorf("epoch %d has the totals %+v, expected %+v", index, m.Totals, epoch)
+		}
+	}
+}
+
+func TestHangAcrossABoundaryDegradesTheEpochInWhichItEnds(t *testing.T) {
+	for resumeSecond, expectedLoss := range map[int]bool{11: false, 19: true} {
+		f := newFixture(t, 1)
+		f.closeEpoch()
+		for second := range 30 {
+			if second < 2 || second >= resumeSecond {
+				f.ObservePackets(100, describeDistinctSource)
+			}
+			f.remaining = time.Duration(10-second%10) * time.Second
+			if f.Collector.meter.PacketCount(); second%10 < 9 {
+				continue
+			}
+			if m := f.closeEpoch(); m.Missing != "" || m.HasLoss() != (expectedLoss && second == 19) {
+				t.Errorf("after a hang until second %d, the epoch of second %d has %+v", resumeSecond, second, m.Totals)
+			}
 		}
 	}
 }

@@ -183,7 +183,9 @@ func (c *fixture) testLostFlows(name string, port int, settings string, expected
 // testRateChange kills an IPFIX exporter, and starts it with another rate.
 func (c *fixture) testRateChange(t *testing.T) {
 	l := c.startExporterLab(t, "rate", 12059, flowSettings, "-v", "10", "-s", "2")
-	runChecks(l.checkEpoch("", nil), l.checkEpoch(traffic.ReasonSilentExporter, func() {
+	checkFirst := l.checkEpoch("", nil)
+	l.epoch++ // The restart amends this epoch if it has the exporter's last datagram or announcement.
+	runChecks(checkFirst, l.checkEpoch(traffic.ReasonSilentExporter, func() {
 		l.stopFlow()
 		l.startSoftflowd("-v", "10", "-s", "8")
 	}), l.checkEpoch("", nil))

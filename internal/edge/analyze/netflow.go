@@ -38,10 +38,16 @@ func (o Options) measureNetFlow(input io.Reader, direction traffic.Direction, fi
 		var header packet.Header
 		header.Parse(frame.LinkType, frame.Data)
 		payload := header.FindUDPPayload(frame.Data)
-		if !netflow.IsDatagram(payload) {
+		if len(payload) == 0 {
 			return nil
 		}
 		stream := netip.AddrPortFrom(header.FindSource(frame.Data), uint16(header.DstPort))
+		if netflow.IsCutOff(payload, header.FindUDPPayloadLength(frame.Data)) {
+			receiver.RecordCutOff(&c.recorder, stream.Addr())
+		}
+		if !netflow.IsDatagram(payload) {
+			return nil
+		}
 		if !isExport[stream] {
 			if !netflow.IsWellFormed(payload) {
 				if suspects[stream] == nil && len(suspects) < maxSuspectCount {
@@ -57,7 +63,7 @@ func (o Options) measureNetFlow(input io.Reader, direction traffic.Direction, fi
 		return nil
 	})
 	if err == nil && len(isExport) == 0 {
-		err = errors.New("the capture has no whole NetFlow 5, NetFlow 9 or IPFIX datagram")
+		err = errors.New("the capture has no whole NetFlow 5, NetFlow 9 or IPFIX datagram; check its snapshot length, and that the datagrams are not fragmented")
 	}
 	if err != nil {
 		return meter.Measurement{}, facts, err

@@ -112,3 +112,21 @@ func TestNetFlowCapture(t *testing.T) {
 		t.Errorf("error is %v, expected a refusal of packet_length", err)
 	}
 }
+
+// The first exporter's datagram is whole. The capture has only the start of the second's, as of a fragmented one.
+func TestCutOffNetFlowDatagramMakesTheAnswerPartial(t *testing.T) {
+	record := inputtest.NewFlowRecord("198.51.100.7", "203.0.113.9", 443, 5, 500)
+	for _, version := range []uint16{9, 10} {
+		template := record.BuildTemplateSet(version, 256, 0)
+		payload := inputtest.FlowHeader{Version: version}.BuildDatagram(template, inputtest.BuildDataSet(256, record))
+		whole, other := inputtest.BuildUDPFrame("192.0.2.1", "192.0.2.9", 2055, payload), inputtest.BuildUDPFrame("192.0.2.2", "192.0.2.9", 2055, payload)
+		for length := len(other) - len(payload) + 4; length <= len(other); length++ {
+			var warnings string
+			options := Options{Probability: 1, IsNetFlow: true, NetFlow: netflow.ExporterConfig{DefaultRate: 1}, Warn: func(message string) { warnings += message }}
+			answer := run(t, inputtest.BuildCapture(time.Second, whole, other[:length]), options, query.Request{Dimension: traffic.DstPort})
+			if isCutOff := length < len(other); answer.Partial != isCutOff || strings.Contains(warnings, "192.0.2.2") != isCutOff {
+				t.Fatalf("version %d, cut to %d of %d bytes: partial is %t with the warnings %q", version, length, len(other), answer.Partial, warnings)
+			}
+		}
+	}
+}

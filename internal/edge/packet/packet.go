@@ -117,6 +117,12 @@ func (h *Header) FindUDPPayload(frame []byte) []byte {
 	return datagram[headerBytes:min(len(datagram), max(headerBytes, int(binary.BigEndian.Uint16(datagram[4:]))))]
 }
 
+// FindUDPPayloadLength returns the length that the UDP header states for a result of FindUDPPayload that is not empty.
+func (h *Header) FindUDPPayloadLength(frame []byte) int {
+	const headerBytes = 8
+	return int(binary.BigEndian.Uint16(frame[h.transportOffset+4:])) - headerBytes
+}
+
 // FindStatedLength returns the length of the frame that h was parsed from, up to the end
 // of the IP packet, according to the IP header. It is 0 without an IP header.
 func (h *Header) FindStatedLength(frame []byte) int {

@@ -1,57 +1,87 @@
 package netflow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-const (
-	// amendmentLifetime is the longest retention of history. A restored backup can have epochs whose amendments it lacks.
-	amendmentLifetime = 397 * traffic.EpochsPerDay
-	// maxChangeDelay is the longest that an exporter may take to announce a new rate or template.
-	maxChangeDelay = announcementLifetime
-)
-
-// amendments are the epochs that later evidence has shown to be possibly wrong. The Receivers of all directions share them.
-type amendments struct {
-	spans traffic.EpochSpans
-	// isChanged is set until the stored state has spans.
-	isChanged bool
+// isCounted reports whether e may observe one of the edge's directions, all of which an amendment marks.
+func (r *Receiver) isCounted(e *exporter) bool {
+	return slices.ContainsFunc(cmp.Or(r.config.Direction, traffic.IngressOnly).List(), e.config.mayObserve)
 }
 
-// add amends the epochs from that of start up to end.
-func (a *amendments) add(start time.Time, end traffic.Epoch) {
-	if first := traffic.EpochAt(start); first < end {
-		if spans := a.spans.Add(traffic.EpochSpan{First: first, End: end}); !slices.Equal(spans, a.spans) {
-			a.spans, a.isChanged = spans, true
+// amendChange amends the epochs before that of now in which e may have changed a rate or a template.
+// confirmedTime is the last at which it had not, or zero if that is unknown.
+func (r *Receiver) amendChange(e *exporter, confirmedTime, now time.Time) {
+	if earliest := now.Add(-telemetry.MaxEvidenceDelay); confirmedTime.Before(earliest) {
+		confirmedTime = earliest
+	}
+	if r.isCounted(e) {
+		r.amendments.AmendSince(confirmedTime, telemetry.MaxEvidenceDelay, traffic.EpochAt(now))
+	}
+}
+
+// amendSince is amendChange for the change that m reveals.
+func (m *messageReader) amendSince(confirmedTime time.Time) {
+	m.amendChange(m.exporter, confirmedTime, m.now)
+}
+
+// amendOutage amends the earlier epochs since lastArrival, after which the domain of m may have lost any number of records.
+func (m *messageReader) amendOutage(lastArrival time.Time) {
+	if m.isCounted(m.exporter) && m.domain.mayHaveTraffic() {
+		m.amendments.AmendSince(lastArrival, m.findSilenceTimeout(m.exporter), m.recorder.Settings().Epoch)
+	}
+}
+
+// amendSilence amends the epochs before epoch in which d, which has stopped, passed for idle. s is its silence.
+func (r *Receiver) amendSilence(e *exporter, d *domain, s telemetry.Silence, epoch traffic.Epoch) {
+	if d.activity.LastSeen.IsZero() {
+		s.Start = d.checkpoint.Time
+	}
+	if d.mayHaveTraffic() && s.Start != d.amendedSilence {
+		d.amendedSilence = s.Start
+		r.amendments.AmendSince(s.Start, max(r.findSilenceTimeout(e), telemetry.GapFactor*d.Heartbeat.Interval), epoch)
+	}
+}
+
+// mayHaveTraffic reports whether the lost datagrams of d may have had records with counters.
+func (d *domain) mayHaveTraffic() bool {
+	for _, t := range d.templates {
+		if t.content == contentTraffic {
+			return true
+		}
+	}
+	return d.IsExpected
+}
+
+// amendGaps amends the epochs before unfinished that were finished without knowledge of a gap of e in them.
+func (r *Receiver) amendGaps(e *exporter, unfinished traffic.Epoch) {
+	for _, d := range e.domains {
+		if c := d.sequence.chosen(); r.isCounted(e) && d.mayHaveTraffic() {
+			c.gaps.Amend(r.amendments, r.findSilenceTimeout(e), unfinished)
 		}
 	}
 }
 
-// amendSince amends the earlier epochs in which the exporter may have made the change that m reveals.
-// confirmedTime is the last at which it had not, or zero if that is unknown.
-func (m *messageReader) amendSince(confirmedTime time.Time) {
-	if earliest := m.now.Add(-maxChangeDelay); confirmedTime.Before(earliest) {
-		confirmedTime = earliest
-	}
-	if m.exporter.config.mayObserve(m.direction) {
-		m.amendments.add(confirmedTime, m.recorder.Settings().Epoch)
+// updateCheckpoints records which domains of e have yet to confirm a finished epoch.
+func (r *Receiver) updateCheckpoints(e *exporter) {
+	for _, d := range e.domains {
+		if own := &d.sequence.chosen().counters[0]; !own.firstTime.IsZero() && d.mayHaveTraffic() && d.checkpoint.Update(own.next, own.latestTime, r.unfinishedEpoch) {
+			r.isStateChanged = true
+		}
 	}
 }
 
-// amendGaps amends the epochs before epoch that were finished without knowledge of a gap of e in them.
-func (r *Receiver) amendGaps(e *exporter, epoch traffic.Epoch) {
-	for _, d := range e.domains {
-		for index := range d.sequence.gaps {
-			if g := &d.sequence.gaps[index]; !g.isAmended && g.startTime.Before(epoch.End()) {
-				// Any other domain has lost no traffic.
-				if g.isAmended = true; d.IsExpected {
-					// Later epochs are marked as silent. Without this limit, a step of the edge's clock would amend all the time that it skips.
-					r.amendments.add(g.startTime, min(epoch, traffic.EpochAt(g.startTime.Add(r.findSilenceTimeout(e)))+1))
-				}
-			}
+// compareCheckpoint amends the epochs that the edge's previous run left unconfirmed, unless m directly follows its last datagram.
+func (m *messageReader) compareCheckpoint() {
+	c := m.domain.sequence.chosen()
+	if own := c.selectCounter(&m.header); own == &c.counters[0] && own.firstTime.IsZero() {
+		if start, _ := c.numbering.locate(m.header.sequence, m.usage); start != m.domain.checkpoint.Next {
+			m.amendOutage(m.domain.checkpoint.Time)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 func (b *bench) assertAmendments(first, end traffic.Epoch) {
 	b.t.Helper()
 	expected := traffic.EpochSpans{}.Add(traffic.EpochSpan{First: firstEpoch + first, End: firstEpoch + end})
-	if actual := b.receiver.amendments.spans; !slices.Equal(actual, expected) {
+	if actual := b.receiver.amendments.Spans; !slices.Equal(actual, expected) {
 		b.t.Errorf("the amendments are %v, expected %v", actual, expected)
 	}
 }
@@ -76,9 +76,9 @@ func TestSteadyLossOfABusyDomainNeedsNoAmendmentAndDoesNotAccumulate(t *testing.
 		losses = append(losses, b.finishEpoch().LostPackets)
 		b = next
 	}
-	// Each epoch has lost 1,000 samples of 100 packets.
-	if slices.Min(losses) < 100_000 || slices.Max(losses) > 120_000 {
-		t.Errorf("the epochs have lost %v packets, expected bounds of 100,000", losses)
+	// Each epoch has lost 1,000 datagrams, which can hold 39 samples of 100 packets.
+	if slices.Min(losses) < 3_900_000 || slices.Max(losses) > 4_000_000 {
+		t.Errorf("the epochs have lost %v packets, expected bounds of 3,900,000", losses)
 	}
 	b.assertAmendments(0, 0)
 }
@@ -142,4 +142,43 @@ func TestNewSamplerAmendsNothingAnHourAfterTheLastGuess(t *testing.T) {
 	b.send(buildDatagram(10, 2, buildOptions(300, newField(48, 1, 2), newField(34, 4, 40))))
 	b.assertEpoch("complete", 0)
 	b.assertAmendments(0, 0)
+}
+
+func TestGapAmendsADomainThatHasSentOnlyTemplates(t *testing.T) {
+	b, template := newBench(t, packets), newFlow(443, 1).BuildTemplateSet(9, 256, 0)
+	b.send(buildDatagram(9, 1, template))
+	b.assertEpoch("complete", 0)
+	b.assertEpoch("complete", 0)
+	b.send(buildDatagram(9, 12, template))
+	b.finishEpoch()
+	b.assertAmendments(0, 2)
+}
+
+func TestFirstDatagramAfterARestartOfTheEdgeConfirmsOrAmends(t *testing.T) {
+	for lostCount, expectedEnd := range []traffic.Epoch{0, 2} {
+		config, cards := newBench(t, flows).receiver.config, lineCards{}
+		config.DataDirectory = t.TempDir()
+		b := startBench(t, config, firstEpoch)
+		b.send(cards.buildDatagram(1))
+		b.assertEpoch("complete", 1)
+		cards[1] += uint32(lostCount)
+		b.assertEpoch("complete", 0)
+		testkit.RequireNoError(t, b.receiver.SaveStateWithin(time.Hour))
+		b = startBench(t, config, firstEpoch+2)
+		b.send(cards.buildDatagram(1))
+		b.assertAmendments(0, expectedEnd)
+	}
+}
+
+// The exporter is down from the middle of epoch 0, and returns while epoch 1 awaits another one.
+func TestReturnAfterTheBoundaryHidesNoOutage(t *testing.T) {
+	b, cards := newBench(t, packets), lineCards{1: 5000}
+	for b.now = firstEpoch.Start(); b.now.Before(firstEpoch.Start().Add(5 * time.Second)); b.now = b.now.Add(100 * time.Millisecond) {
+		b.send(cards.buildDatagram(1))
+	}
+	b.assertEpoch("degraded by silent_exporter", 5000)
+	next := startBench(t, b.receiver.config, firstEpoch+2)
+	next.receiver, next.now = b.receiver, (firstEpoch + 2).Start()
+	next.send(lineCards{}.buildDatagram(1))
+	b.assertEpoch("silent_exporter", 0)
 }

@@ -2,6 +2,7 @@ package netflow
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
@@ -41,6 +42,11 @@ func NewCaptureReceiver(settings ExporterConfig, direction traffic.Direction, se
 	return r, settings.Validate()
 }
 
+// RecordCutOff accounts for a datagram of sender that IsCutOff.
+func (r *Receiver) RecordCutOff(recorder *meter.Recorder, sender netip.Addr) {
+	_ = r.findEpoch(recorder.Settings().Epoch).noteCause(causeSequenceGap, sender, errors.New("its datagrams are fragmented, or longer than the capture's snapshot length"))
+}
+
 // FinishCapture returns the measurement of a file. The error describes records that it refuses.
 func (r *Receiver) FinishCapture(recorder *meter.Recorder) (meter.Measurement, CaptureFacts, error) {
 	r.Flush(recorder)
@@ -51,7 +57,7 @@ func (r *Receiver) FinishCapture(recorder *meter.Recorder) (meter.Measurement, C
 	}
 	for _, e := range r.exporters {
 		for _, d := range e.domains {
-			if len(d.sequence.gaps) > 0 {
+			if len(d.sequence.chosen().gaps) > 0 {
 				_ = state.markUnbounded(causeSequenceGap, e.address, errors.New("the capture lacks some of its datagrams"))
 			}
 		}

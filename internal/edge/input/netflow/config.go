@@ -70,7 +70,7 @@ type ExporterConfig struct {
 	Interfaces []uint32 `yaml:"interfaces,omitempty"`
 	// HeaderBytes is added to each packet's stated length. Nil selects 14 for IP lengths, and 0 for frame lengths.
 	HeaderBytes *int `yaml:"header_bytes,omitempty"`
-	// MaxPacketRate, in packets per second, bounds the traffic of lost flow records. Without it they make the epoch Missing.
+	// MaxPacketRate, in packets per second, bounds the traffic of lost flow records and of a dead exporter or domain. Without it they make the epoch Missing.
 	MaxPacketRate float64 `yaml:"max_packet_rate,omitempty"`
 	// KeepsFlowStart states that each record of a long flow repeats the time of its first packet, so only its last is compared with MaxDelay.
 	KeepsFlowStart bool `yaml:"keeps_flow_start,omitempty"`
@@ -97,8 +97,8 @@ func (c ExporterConfig) Validate() error {
 		return fmt.Errorf("kind is %q; set kind: packets for an exporter of single sampled packets, or kind: flows for one with a flow cache", c.Kind)
 	case c.Kind == KindFlows && c.MaxDelay == 0:
 		return errors.New("kind: flows requires max_delay, the exporter's longer flow timeout plus its export buffering, such as 70s")
-	case c.Kind == KindPackets && (c.MaxDelay != 0 || c.MaxPacketRate != 0 || c.KeepsFlowStart):
-		return errors.New("max_delay, max_packet_rate and keeps_flow_start apply only to kind: flows")
+	case c.Kind == KindPackets && (c.MaxDelay != 0 || c.KeepsFlowStart):
+		return errors.New("max_delay and keeps_flow_start apply only to kind: flows")
 	case max(c.DefaultRate, c.OverrideRate) > maxRate:
 		return fmt.Errorf("rate %d exceeds %d", max(c.DefaultRate, c.OverrideRate), maxRate)
 	case c.SampledDirection == traffic.BothDirections:
@@ -109,10 +109,8 @@ func (c ExporterConfig) Validate() error {
 		return errors.New("interfaces: 0 is not an ifIndex")
 	case c.HeaderBytes != nil && max(*c.HeaderBytes, -*c.HeaderBytes) > maxHeaderBytes:
 		return fmt.Errorf("header_bytes %d is outside [%d, %d]", *c.HeaderBytes, -maxHeaderBytes, maxHeaderBytes)
-	case !(c.MaxPacketRate >= 0 && c.MaxPacketRate <= 1e12):
-		return fmt.Errorf("max_packet_rate %g is outside [0, 1e12]", c.MaxPacketRate)
 	}
-	return traffic.CheckMaxDelay(c.MaxDelay)
+	return cmp.Or(telemetry.CheckMaxPacketRate(c.MaxPacketRate), traffic.CheckMaxDelay(c.MaxDelay))
 }
 
 func (c Config) validate() error {
@@ -146,3 +144,6 @@ func (c Config) FindMaxDelay() (delay time.Duration) {
 func (c *ExporterConfig) mayObserve(direction traffic.Direction) bool {
 	return c.SampledDirection == 0 || c.SampledDirection.Contains(direction)
 }
+
+// findDelay returns the longest time from a packet to the export of its record.
+func (c *ExporterConfig) findDelay() time.Duration { return cmp.Or(c.MaxDelay, maxPacketDelay) }

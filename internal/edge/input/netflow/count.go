@@ -88,7 +88,8 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 	}
 	e.hasSelectedRecord = true
 
-	rate, source, err := m.chooseRate(t)
+	statedRate, source, err := m.chooseRate(t)
+	rate := cmp.Or(e.config.OverrideRate, statedRate)
 	// A capture file can announce its rate later, which then takes precedence over the default.
 	if rate == 0 && err == nil && (e.config.DefaultRate == 0 || m.isVerbatim && t != template5) && m.holdSet(t.id, t, encoded) {
 		return outcomeHeld
@@ -115,16 +116,18 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 	if reverseSelection != skipped {
 		counted.add(m.countHalf(t, &reverse, reverseSelection, rate))
 	}
+	if len(e.formerRates) > 0 {
+		m.doubtDeclaredRates(counted, rate, statedRate)
+	}
 	switch {
 	case counted.packetCount == 0:
 		return outcomeLost
 	case isAssumed:
 		e.assumed.add(counted, m.now)
 	case source != nil:
-		source.unconfirmed.add(counted)
-		source.noteBorrowing(m.lastQuery, counted, m.now)
+		source.noteRecord(m, counted)
 		// The exporter's cache can hold packets from before a change, and a held record can precede it.
-		if source.HighRate != 0 && m.now.Sub(source.ChangeTime) < e.config.MaxDelay {
+		if source.HighRate != 0 && m.now.Sub(source.ChangeTime) < e.config.findDelay() {
 			m.addRateDoubt(counted, rate, source.LowRate)
 			m.addRateDoubt(counted, rate, source.HighRate)
 		}
@@ -165,11 +168,9 @@ func (m *messageReader) selectHalf(h *half) cause {
 	if h.counters == (counters{}) {
 		return skipped
 	}
-	// Some exporters state 255 for an unknown direction.
-	stated := r.readUint(slotDirection)
-	isStated := r.has(slotDirection) && stated <= 1 && !config.IgnoresDirection
-	direction := traffic.Ingress
-	if stated == 1 && isStated {
+	stated := r.readDirection(config)
+	direction, isStated := traffic.Ingress, stated != 0
+	if stated == traffic.EgressOnly {
 		direction = traffic.Egress
 	}
 	if m.countsAllDirections {
@@ -222,13 +223,14 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 		return counters{}
 	}
 	packets, bytes := float64(h.packetCount)*float64(rate), float64(h.byteCount)*float64(rate)
-	if h.packetCount == 0 || bytes < packets || bytes > packets*maxPacketBytes || packets > maxRecordPackets ||
+	hasWrapped := m.hasWrapped(h)
+	if h.packetCount == 0 || bytes < packets && !hasWrapped || bytes > packets*maxPacketBytes || packets > maxRecordPackets ||
 		recorder.PacketCount > maxEpochPackets || float64(recorder.ByteCount)+bytes > maxEpochBytes {
 		m.markUnbounded(causeUnsupported, fmt.Errorf("a record of template %d has implausible counters", t.id))
 		return counters{}
 	}
 	m.selectedPackets += h.packetCount * uint64(rate)
-	isLate := !m.isVerbatim && r.measureAge(&m.header, m.domain.initMilliseconds, config.KeepsFlowStart) > cmp.Or(config.MaxDelay, maxPacketDelay).Milliseconds()
+	isLate := !m.isVerbatim && r.measureAge(&m.header, m.domain.initMilliseconds, config.KeepsFlowStart) > config.findDelay().Milliseconds()
 	if selection == selected && config.Kind == KindPackets && (h.packetCount > 1 || isLate) {
 		selection = causeWrongKind
 	}
@@ -243,6 +245,9 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 		headerBytes = 0
 	}
 	counted := counters{h.packetCount, uint64(max(int64(h.byteCount)+int64(h.packetCount)*headerBytes, int64(h.packetCount)))}
+	if hasWrapped {
+		m.addLoss(causeWrappedCounter, float64(h.packetCount), rate) // That allows for any length.
+	}
 	if isLate {
 		m.addLoss(causeDelayExceeded, 0, 1)
 	}
@@ -264,20 +269,7 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 	}
 
 	var keys packet.Header
-	var isIncomplete bool
-	if t.has(slotFrameSection) || t.has(slotIPSection) {
-		section, link := r.readSection()
-		keys.Parse(link, section)
-		keys.Orient(section, recorder.Settings().Balancers, m.direction)
-		isIncomplete = len(section) == 0 || keys.IsCutOff(len(section), int(h.byteCount/h.packetCount))
-	} else {
-		isReversed := (m.direction == traffic.Egress) != h.isReverse
-		isIncomplete = r.readKeys(&keys, isReversed)
-		if recorder.Unobserved |= t.listUnobserved(isReversed); h.isReverse {
-			recorder.Unobserved |= forwardFields
-		}
-	}
-	if isIncomplete {
+	if m.readHeader(t, h, &keys) {
 		if recorder.AddCutOff(&keys, h.packetCount); keys.LacksAddresses() {
 			m.addLoss(causeNoAddresses, 0, 1)
 		}
@@ -290,4 +282,38 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 	}
 	recorder.AddHeader(&keys, uint32(packetCount), byteCount)
 	return counted
+}
+
+// readHeader sets keys to the fields of h. It reports whether they lack one that the packets have.
+func (m *messageReader) readHeader(t *template, h *half, keys *packet.Header) (isIncomplete bool) {
+	r, isReversed := &m.record, (m.direction == traffic.Egress) != h.isReverse
+	switch {
+	case t.has(slotFrameSection) || t.has(slotIPSection):
+		section, link := r.readSection()
+		keys.Parse(link, section)
+		keys.Orient(section, m.recorder.Settings().Balancers, m.direction)
+		if len(section) > 0 && !keys.IsCutOff(len(section), int(h.byteCount/h.packetCount)) {
+			return false
+		}
+		// The record's own fields supply the ports, unless they are of another layer of a tunnel.
+		var stated packet.Header
+		if keys.DstPort != 0 || r.readKeys(&stated, t.hasIPv6First, isReversed) || keys.Destination.Family != 0 && (keys.LacksAddresses() || keys.Destination != stated.Destination) {
+			return true
+		}
+		stated.TTL = cmp.Or(stated.TTL, keys.TTL)
+		*keys = stated
+	case t.has(slotEtherType) && r.isNotIP():
+		return false
+	default:
+		isIncomplete = r.readKeys(keys, t.hasIPv6First, isReversed)
+	}
+	if m.recorder.Unobserved |= t.listUnobserved(isReversed); h.isReverse {
+		m.recorder.Unobserved |= forwardFields
+	}
+	return isIncomplete
+}
+
+// hasWrapped reports whether a byte counter of 32 bits is evidently lower than that of the packets of h.
+func (m *messageReader) hasWrapped(h *half) bool {
+	return h.byteCount < traffic.MinIPBytes*h.packetCount && h.byteCount <= math.MaxUint32 && h.packetCount*uint64(m.config.MaxPacketBytes) > math.MaxUint32
 }

@@ -1,6 +1,7 @@
 package netflow
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -8,14 +9,12 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// sequenceTimeout is how long after an epoch's end a domain's next datagram is awaited, whose number shows whether the
-// epoch's last ones were lost. Most exporters send each second. The shard treats an edge that is 2 s late as a straggler.
-const sequenceTimeout = 1200 * time.Millisecond
-
 // liveness tells whether a domain has stopped, as a line card does while the others of its exporter send.
 type liveness struct {
 	// activity has the packets of all records before scaling, whatever their direction and interface.
 	activity telemetry.Activity
+	// amendedSilence is the start of the last silence whose first epochs have been amended.
+	amendedSilence time.Time
 	storedLiveness
 }
 
@@ -25,13 +24,14 @@ type storedLiveness struct {
 	// FirstArrival is that of the first datagram, also before a restart of the edge.
 	FirstArrival time.Time `json:"first_arrival,omitzero"`
 	// PacketRate is that of activity when the state was stored.
-	PacketRate float64 `json:"packet_rate,omitempty"`
+	PacketRate float64             `json:"packet_rate,omitempty"`
+	Heartbeat  telemetry.Heartbeat `json:"heartbeat"`
 }
 
 // measureSilence is that of d.activity, or else the stored one.
 func (d *domain) measureSilence() telemetry.Silence {
 	if d.activity.LastSeen.IsZero() {
-		return telemetry.Silence{Start: d.sequence.latest.Arrival, PacketRate: d.PacketRate}
+		return telemetry.Silence{Start: cmp.Or(d.sequence.latest.Arrival, d.FirstArrival), PacketRate: d.PacketRate}
 	}
 	return d.activity.MeasureSilence()
 }
@@ -41,14 +41,20 @@ func (m *messageReader) observeDomain(recordCount uint32, isConsecutive bool) {
 	if m.domain.FirstArrival.IsZero() {
 		m.domain.FirstArrival = m.now
 	}
+	m.domain.Heartbeat.Observe(m.now, m.hasTemplate, isConsecutive)
 	m.domain.activity.Observe(m.now, int(recordCount), m.statedPackets, isConsecutive)
 }
 
-// checkDomains bounds the loss of each domain of e that has stopped or has started too late, by its load before that.
+// checkDomains adds the loss of each domain of e that has stopped or has started too late. While that may only be idle,
+// its earlier load stands for the loss. Once it is dead, only MaxPacketRate bounds it.
 func (r *Receiver) checkDomains(e *exporter, state *epochState, epoch traffic.Epoch, now time.Time, rate uint32) {
 	var stopped *domainID
+	var longestSilence time.Duration
 	for id, d := range e.domains {
 		s := d.measureSilence()
+		if !s.Start.Before(epoch.End()) {
+			s = d.activity.MeasureSilenceAt(epoch)
+		}
 		isUnheard := d.FirstArrival.Before(e.activity.FirstSeen) && (d.activity.FirstSeen.IsZero() || !d.activity.FirstSeen.Before(epoch.Start()))
 		// One record of flows can hold any amount of traffic.
 		isOverdue := s.IsOverdue(now) && (e.affectsEpoch(s, epoch) || e.config.Kind == KindFlows && s.Start.Before(epoch.End()))
@@ -59,16 +65,27 @@ func (r *Receiver) checkDomains(e *exporter, state *epochState, epoch traffic.Ep
 		if !isUnheard {
 			duration = min(duration, epoch.End().Sub(s.Start))
 		}
-		sampleCount := max(max(s.PacketRate, d.PacketRate)*(duration+e.config.MaxDelay).Seconds(), 1)
-		state.addSamples(sampleCount, max(rate, 1))
+		longestSilence = max(longestSilence, duration)
+		silenceStart := findLater(s.Start, e.activity.FirstSeen)
+		isDead := s.Start.Before(epoch.Start()) && d.Heartbeat.IsOverdue(epoch.End().Sub(silenceStart), telemetry.MaxEvidenceDelay)
+		if e.isReplaced(d, s.Start) {
+			d.IsExpected, r.isStateChanged, isDead = false, true, false
+			r.amendSilence(e, d, s, epoch)
+		}
+		switch {
+		case e.config.MaxPacketRate > 0:
+		case isDead:
+			state.isUnbounded[causeSilentExporter] = true
+			r.amendSilence(e, d, s, epoch)
+		default:
+			state.addSamples(max(max(s.PacketRate, d.PacketRate)*(duration+e.config.MaxDelay).Seconds(), 1), max(rate, 1))
+		}
 		if stopped == nil || id.Number < stopped.Number {
 			stopped = &id
 		}
-		if e.isReplaced(d, s.Start) {
-			d.IsExpected, r.isStateChanged = false, true
-		}
 	}
 	if stopped != nil {
+		state.addSamples(e.boundPackets(longestSilence), 1)
 		_ = state.noteCause(causeSilentExporter, e.address, fmt.Errorf("its domain %d is silent; if that is gone, retire the exporter and add it again", stopped.Number))
 	}
 }
@@ -88,16 +105,19 @@ func (e *exporter) isReplaced(stopped *domain, lastArrival time.Time) (isReplace
 	return isReplaced
 }
 
-// awaitsDomain reports whether a domain of e may yet show that it has stopped in epoch, or that its last datagrams of epoch were lost.
+// awaitsDomain reports whether a domain of e may yet show that it has stopped in epoch, or whether datagrams of epoch were lost.
 func (e *exporter) awaitsDomain(epoch traffic.Epoch, now time.Time) bool {
 	for _, d := range e.domains {
+		if d.sequence.chosen().gaps.AwaitsDatagram(epoch, now) {
+			return true
+		}
 		s := d.measureSilence()
 		if !d.IsExpected || !s.Start.Before(epoch.End()) || s.Start.Before(epoch.Start()) || s.IsOverdue(now) {
 			continue
 		}
 		// A quiet domain of sampled packets has few to lose, and must not delay a layer that is otherwise live.
 		isBusy := s.IsOverdue(epoch.End().Add(telemetry.ConfirmationTimeout))
-		if isBusy || e.config.Kind == KindFlows && now.Sub(epoch.End()) < sequenceTimeout {
+		if isBusy || e.config.Kind == KindFlows && now.Sub(epoch.End()) < telemetry.SequenceTimeout {
 			return true
 		}
 	}

@@ -1,6 +1,8 @@
 package netflow
 
 import (
+	"cmp"
+	"math"
 	"testing"
 	"time"
 
@@ -29,6 +31,7 @@ func (c lineCards) sendEpoch(b *bench, domains ...uint32) {
 
 func TestStoppedDomainDegradesUntilItSendsOrIsRetired(t *testing.T) {
 	for _, settings := range []ExporterConfig{flows, packets} {
+		settings.MaxPacketRate = 1000
 		config, cards, rate := newBench(t, settings).receiver.config, lineCards{}, uint64(settings.DefaultRate)
 		config.DataDirectory = t.TempDir()
 		b := startBench(t, config, firstEpoch)
@@ -77,8 +80,48 @@ func TestNewDomainsReplaceThoseThatAllStoppedBefore(t *testing.T) {
 	// Domain 3 has outlived domain 4, so domain 5 may be another line card.
 	for range 2 {
 		cards.sendEpoch(b, 3, 5)
-		b.assertEpoch("degraded by silent_exporter", 200)
+		b.assertEpoch("silent_exporter", 0)
 	}
+}
+
+func TestDeadDomainIsMissingOnceItsTemplatesAreOverdue(t *testing.T) {
+	b, cards := newBench(t, packets), lineCards{}
+	for epoch := range 7 {
+		start := b.recorder.Settings().Epoch.Start()
+		for b.now = start; b.now.Before(start.Add(10 * time.Second)); b.now = b.now.Add(100 * time.Millisecond) {
+			if b.send(cards.buildDatagram(1)); epoch < 4 && b.now.Equal(start) {
+				b.send(cards.buildDatagram(2))
+			} else if cards[2]++; epoch < 4 {
+				b.send(inputtest.FlowHeader{Version: 9, Domain: 2, Sequence: cards[2]}.BuildDatagram(inputtest.BuildDataSet(256, newFlow(443, 1))))
+			}
+		}
+		b.assertEpoch(cmp.Or(map[int]string{4: "degraded by silent_exporter", 5: "silent_exporter", 6: "silent_exporter"}[epoch], "complete"), uint64(10_000*(2-epoch/4)))
+	}
+	b.assertAmendments(3, 5)
+}
+
+func TestNewDataDirectoryExpectsTheShardsDomains(t *testing.T) {
+	b, cards := newBench(t, flows), lineCards{}
+	_, err := b.receiver.restoreRoster(nil)
+	testkit.RequireNoError(t, err)
+	cards.sendEpoch(b, 1, 2)
+	encoded, err := b.receiver.exportRoster()
+	testkit.RequireNoError(t, err)
+
+	b = startBench(t, b.receiver.config, firstEpoch+10)
+	cards.sendEpoch(b, 1)
+	if epoch, err := b.receiver.restoreRoster(encoded); epoch != math.MaxInt64 || err != nil {
+		t.Errorf("the first whole epoch is %d, %v; expected none", epoch, err)
+	}
+	b.finishEpoch()
+	for range 3 {
+		cards.sendEpoch(b, 1)
+		b.assertEpoch("degraded by silent_exporter", 100)
+	}
+	cards.sendEpoch(b, 1, 2)
+	b.finishEpoch()
+	cards.sendEpoch(b, 1, 2)
+	b.assertEpoch("complete", 200)
 }
 
 func TestEpochAwaitsTheDatagramThatRevealsTheLossOfItsLast(t *testing.T) {
@@ -94,8 +137,8 @@ func TestEpochAwaitsTheDatagramThatRevealsTheLossOfItsLast(t *testing.T) {
 			}
 			next.send(cards.buildDatagram(domain))
 		}
-		if b.receiver.AwaitsConfirmation(firstEpoch, next.now) {
-			t.Errorf("kind %s awaits a datagram after one of each domain", settings.Kind)
+		if !b.receiver.AwaitsConfirmation(firstEpoch, next.now) || b.receiver.AwaitsConfirmation(firstEpoch, next.now.Add(telemetry.SequenceTimeout)) {
+			t.Errorf("kind %s does not await the missing datagram for %s", settings.Kind, telemetry.SequenceTimeout)
 		}
 		b.assertEpoch(expectedState, 200*uint64(settings.DefaultRate))
 	}

@@ -43,7 +43,8 @@ type exporter struct {
 	domains map[domainID]*domain
 	rates   rateTable
 	// assumed has been counted at config.DefaultRate since the last new announcement of another rate.
-	assumed guessedCounters
+	assumed     guessedCounters
+	formerRates []formerRates
 	// interfaceNames is indexed by ifIndex, and recentNames by its remainder.
 	recentNames    [64]interfaceName
 	interfaceNames map[uint32]interfaceName
@@ -52,6 +53,7 @@ type exporter struct {
 	activity telemetry.Activity
 	// usedRate is that of its records, and datagramRecords their number in one datagram.
 	usedRate, datagramRecords telemetry.RecentMax
+	maxPayloadBytes           int
 	// hasSelectedRecord and hasSkippedRecord tell whether any record was in the counted direction and interfaces, or outside them.
 	hasSelectedRecord, hasSkippedRecord bool
 	metrics                             exporterMetrics
@@ -62,12 +64,15 @@ type domain struct {
 	templates map[uint16]*template
 	sequence  sequenceTracker
 	liveness
+	checkpoint telemetry.Checkpoint
 	// initMilliseconds is the announced start of an IPFIX exporter's uptime, or 0.
 	initMilliseconds uint64
 	// restartCount invalidates the sets that were held before a restart.
 	restartCount int
-	// lossIndex is that of the first datagram after the latest loss. Earlier refreshes are unconfirmed.
+	restartTime  time.Time
+	// lossIndex and lossTime are those of the first datagram after the latest loss. Earlier refreshes are unconfirmed.
 	lossIndex datagramIndex
+	lossTime  time.Time
 }
 
 // findExporter returns the exporter at address, which it adds on first use. It returns nil if the configuration does not list it.
@@ -113,7 +118,9 @@ func (r *Receiver) reconfigure(config Config) {
 		if !slices.Equal(settings.Interfaces, e.config.Interfaces) || settings.SampledDirection != e.config.SampledDirection {
 			e.hasSelectedRecord, e.hasSkippedRecord = false, false
 		}
+		previous := e.config.listRates()
 		e.config = settings
+		e.noteFormerRates(previous)
 	}
 	for _, listed := range config.Exporters {
 		if listed.Address.IsSingleIP() && !r.isVerbatim {
@@ -132,10 +139,10 @@ func (r *Receiver) reserveState(e *exporter, byteCount int) bool {
 	return true
 }
 
-// findDomain returns a domain of e, which it adds on first use. It returns nil at the limit.
+// findDomain returns a domain of e, which it adds on first use. It returns nil at the limit, and for an unknown version.
 func (r *Receiver) findDomain(e *exporter, id domainID) *domain {
-	if e.domains[id] == nil && r.reserveState(e, domainBytes) {
-		e.domains[id] = &domain{templates: map[uint16]*template{}}
+	if e.domains[id] == nil && int(id.Version) < len(numberings) && numberings[id.Version] != nil && r.reserveState(e, domainBytes) {
+		e.domains[id] = &domain{templates: map[uint16]*template{}, sequence: sequenceTracker{candidates: listCandidates(id.Version, 0)}}
 	}
 	return e.domains[id]
 }
@@ -177,7 +184,7 @@ func (r *Receiver) defineTemplates(e *exporter, d *domain, setID uint16, content
 	return nil
 }
 
-// resetDomain discards what a domain has defined and announced.
+// resetDomain discards what a domain has defined.
 func (r *Receiver) resetDomain(e *exporter, id domainID) {
 	d := e.domains[id]
 	for _, t := range d.templates {
@@ -185,37 +192,21 @@ func (r *Receiver) resetDomain(e *exporter, id domainID) {
 	}
 	d.templates, d.initMilliseconds, r.isStateChanged = map[uint16]*template{}, 0, true
 	d.restartCount++
-	r.deleteAnnouncements(e, func(a *announcement) bool { return a.Scope.Domain == id })
 }
 
-func (r *Receiver) deleteAnnouncements(e *exporter, shouldDelete func(*announcement) bool) {
-	count := len(e.rates.announcements)
-	if remaining := slices.DeleteFunc(e.rates.announcements, shouldDelete); len(remaining) < count {
-		r.reserveState(e, (len(remaining)-count)*announcementBytes)
-		e.rates.replace(remaining)
-		r.isStateChanged = true
-	}
-}
-
-// expireState discards the domains and announcements of e that are outdated at now.
+// expireState discards the domains of e that are outdated at now.
 func (r *Receiver) expireState(e *exporter, now time.Time) {
 	maps.DeleteFunc(e.domains, func(id domainID, d *domain) bool {
 		isExpired := now.Sub(d.sequence.latest.Arrival) > domainLifetime
 		if isExpired && (!d.IsExpected || len(d.templates) > 0) {
 			r.resetDomain(e, id)
+			r.deleteAnnouncements(e, func(a *announcement) bool { return a.Origin == id })
 		}
 		if isExpired = isExpired && !d.IsExpected; isExpired {
 			r.reserveState(e, -domainBytes)
 		}
 		return isExpired
 	})
-	newest := map[domainID]time.Time{}
-	for _, a := range e.rates.announcements {
-		if a.Time.After(newest[a.Scope.Domain]) {
-			newest[a.Scope.Domain] = a.Time
-		}
-	}
-	r.deleteAnnouncements(e, func(a *announcement) bool { return newest[a.Scope.Domain].Sub(a.Time) > announcementLifetime })
 }
 
 // interfaceName is the name of an ifIndex, such as "192.0.2.1/517", with its result of traffic.EncodeInterface.

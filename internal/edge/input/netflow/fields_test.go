@@ -67,11 +67,11 @@ func TestOwnAnnouncementCorrectsABorrowedRate(t *testing.T) {
 		datagrams [][]byte
 		state     string
 	}{
-		"from another domain":   {[][]byte{inDomain(7, 0, announceSampler(10)), inDomain(1, 0, named), inDomain(1, 1, announceSampler(40))}, "degraded by rate_change"},
-		"from another template": {[][]byte{inDomain(1, 0, announceTemplate(257, 10), unnamed), inDomain(1, 2, announceTemplate(256, 40))}, "degraded by rate_change"},
-		"an equal rate":         {[][]byte{inDomain(7, 0, announceSampler(10)), inDomain(1, 0, named), inDomain(1, 1, announceSampler(10))}, "complete"},
-		"its own sampler":       {[][]byte{inDomain(1, 0, announceSampler(10), named), inDomain(7, 0, announceSampler(40))}, "complete"},
-		"its own domain":        {[][]byte{inDomain(1, 0, announceSampler(10), unnamed), inDomain(7, 0, announceSampler(40))}, "complete"},
+		"from another domain": {[][]byte{inDomain(7, 0, announceSampler(10)), inDomain(1, 0, named), inDomain(1, 1, announceSampler(40))}, "degraded by rate_change"},
+		"from the domain":     {[][]byte{inDomain(1, 0, announceSampler(10), unnamed), inDomain(1, 2, announceTemplate(256, 40))}, "degraded by rate_change"},
+		"an equal rate":       {[][]byte{inDomain(7, 0, announceSampler(10)), inDomain(1, 0, named), inDomain(1, 1, announceSampler(10))}, "complete"},
+		"its own sampler":     {[][]byte{inDomain(1, 0, announceSampler(10), named), inDomain(7, 0, announceSampler(40))}, "complete"},
+		"its own domain":      {[][]byte{inDomain(1, 0, announceSampler(10), unnamed), inDomain(7, 0, announceSampler(40))}, "complete"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t, flows)

@@ -20,7 +20,8 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	maps.DeleteFunc(r.epochs, func(epoch traffic.Epoch, _ *epochState) bool {
 		return epoch <= measurement.Epoch || epoch > measurement.Epoch+telemetry.RecentEpochCount
 	})
-	r.amendments.spans = r.amendments.spans.Prune(measurement.Epoch - amendmentLifetime)
+	r.amendments.Prune(measurement.Epoch)
+	r.unfinishedEpoch = measurement.Epoch + 1
 	measurement.MaxDelaySeconds = uint8(r.config.FindMaxDelay() / time.Second)
 	if err := r.loadError; err != nil {
 		telemetry.MarkMissing(measurement, traffic.ReasonDeadInput)
@@ -28,11 +29,11 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 		r.firstWholeEpoch = traffic.EpochAt(now) + 1
 		return err
 	}
-	silentCount, hasExporter := 0, false
+	silentCount, exporterCount := 0, 0
 	for _, address := range slices.SortedFunc(maps.Keys(r.exporters), netip.Addr.Compare) {
 		e := r.exporters[address]
 		if e.config.mayObserve(r.direction) && (e.isExpected || e.activity.FirstSeen.Before(measurement.Epoch.End())) {
-			hasExporter = true
+			exporterCount++
 			rate := e.findMaxRate()
 			// An exporter's rate bounds the keys that it did not sample, also in an epoch without records.
 			measurement.ExporterRate = max(measurement.ExporterRate, rate)
@@ -42,19 +43,25 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 				e.checkReadiness(state, rate)
 				r.checkDomains(e, state, measurement.Epoch, now, rate)
 			}
-			r.amendGaps(e, measurement.Epoch)
 			e.checkRefreshes(state, measurement.Epoch.End())
 			e.addDatagramLoss(state, measurement.Epoch, rate)
 		}
+		r.amendGaps(e, measurement.Epoch)
+		r.updateCheckpoints(e)
 		r.expireState(e, now)
+		r.expireAnnouncements(e, now)
+		e.expireFormerRates(measurement.Epoch.End())
 	}
 	r.metrics.silentExporters.Set(float64(silentCount))
 	if state.causes[causeUnknownExporter] != nil {
 		// The traffic of such a sender is outside the declared scope. This only marks the epoch.
 		state.lostPackets += telemetry.AllowedSampleCount * float64(measurement.ExporterRate)
 	}
+	if silentCount > 0 && silentCount == exporterCount {
+		state.isUnbounded[causeSilentExporter] = true
+	}
 	err := r.applyLoss(measurement, state)
-	if !hasExporter || measurement.Epoch < r.firstWholeEpoch {
+	if exporterCount == 0 || measurement.Epoch < r.firstWholeEpoch {
 		telemetry.MarkMissing(measurement, traffic.ReasonSilentExporter)
 		return errors.Join(err, errors.New("no exporter has been heard"))
 	}
@@ -86,7 +93,9 @@ func (r *Receiver) applyLoss(measurement *meter.Measurement, state *epochState) 
 func (e *exporter) findMaxRate() uint32 {
 	rate := e.usedRate.Get()
 	for _, a := range e.rates.announcements {
-		rate = max(rate, a.Rate)
+		if a.State != announcementDiscarded {
+			rate = max(rate, a.Rate)
+		}
 	}
 	if e.config.OverrideRate != 0 {
 		return e.config.OverrideRate
@@ -115,21 +124,35 @@ func (e *exporter) checkReadiness(state *epochState, rate uint32) {
 	}
 }
 
-// checkSilence adds the loss of an exporter that has stopped, or has started too late. It reports whether that loss has no bound.
+// checkSilence adds the loss of an exporter that has stopped, or has started too late. It reports whether that concerns the whole epoch.
 func (r *Receiver) checkSilence(e *exporter, state *epochState, epoch traffic.Epoch, now time.Time, rate uint32) (isSilent bool) {
-	s := e.activity.MeasureSilence()
+	s := e.activity.MeasureSilenceAt(epoch)
 	isOverdue := s.IsOverdue(now) && e.affectsEpoch(s, epoch)
+	isUnheard := e.isExpected && (e.activity.FirstSeen.IsZero() || !e.activity.FirstSeen.Before(epoch.Start()))
+	if !isUnheard && !isOverdue && epoch.End().Sub(s.Start) <= r.findSilenceTimeout(e) {
+		return false
+	}
+	isSilent = isUnheard || !isOverdue || s.Start.Before(epoch.Start())
 	switch {
-	case e.isExpected && (e.activity.FirstSeen.IsZero() || !e.activity.FirstSeen.Before(epoch.Start())),
-		isOverdue && s.Start.Before(epoch.Start()),
-		epoch.End().Sub(s.Start) > r.findSilenceTimeout(e):
+	case e.config.MaxPacketRate > 0 && !isUnheard:
+		_ = state.addLoss(causeSilentExporter, e.address, e.boundPackets(s.MeasureOverlap(epoch.Start(), epoch.End())), 1)
+	case isSilent:
 		_ = state.markUnbounded(causeSilentExporter, e.address, nil)
-		return true
-	case isOverdue:
+	default:
 		rate = max(rate, 1)
 		_ = state.addLoss(causeSilentExporter, e.address, max(s.EstimatePackets(epoch.Start(), epoch.End())/float64(rate), 1), rate)
 	}
-	return false
+	for _, d := range e.domains {
+		if isSilent && !isUnheard {
+			r.amendSilence(e, d, d.activity.MeasureSilenceAt(epoch), epoch)
+		}
+	}
+	return isSilent
+}
+
+// boundPackets returns what MaxPacketRate allows e to export in duration. A flow record can hold all that it has seen since MaxDelay before that.
+func (e *exporter) boundPackets(duration time.Duration) float64 {
+	return e.config.MaxPacketRate * (e.config.MaxDelay + duration).Seconds()
 }
 
 func (r *Receiver) findSilenceTimeout(e *exporter) time.Duration {
@@ -153,28 +176,47 @@ func (r *Receiver) AwaitsConfirmation(epoch traffic.Epoch, now time.Time) bool {
 	return false
 }
 
-// addDatagramLoss bounds the records of e that were lost. It takes a lost datagram to be as large as the largest recent one.
+// addDatagramLoss bounds the records of e that were lost.
 func (e *exporter) addDatagramLoss(state *epochState, epoch traffic.Epoch, rate uint32) {
-	datagramRecords := float64(max(e.datagramRecords.Get(), 1))
 	recordCount, duration := 0.0, traffic.EpochDuration
 	for id, d := range e.domains {
-		missingCount, gapDuration := d.sequence.measureGaps(epoch)
-		if duration = max(duration, gapDuration); id.Version == version9 {
-			recordCount += float64(missingCount) * datagramRecords
+		c := d.sequence.chosen()
+		missingCount, gapDuration := c.gaps.Measure(epoch)
+		if duration = max(duration, gapDuration); missingCount > 0 && (id.Version == version9 || c.numbering&countsMessages != 0) {
+			recordCount += float64(missingCount) * e.boundDatagramRecords(id)
 		} else {
 			recordCount += float64(missingCount)
 		}
 	}
-	// Gaps reveal most of the socket's drops again.
-	recordCount = max(recordCount, float64(state.overflowCount)*datagramRecords) + float64(state.discardedDatagrams[e])*datagramRecords
+	if state.overflowCount+state.discardedDatagrams[e] > 0 {
+		// Gaps reveal most of the socket's drops again.
+		datagramRecords := e.boundDatagramRecords(slices.Collect(maps.Keys(e.domains))...)
+		recordCount = max(recordCount, float64(state.overflowCount)*datagramRecords) + float64(state.discardedDatagrams[e])*datagramRecords
+	}
 	switch {
 	case recordCount == 0:
 	case e.config.Kind == KindPackets && rate != 0:
 		_ = state.addLoss(causeSequenceGap, e.address, recordCount, rate)
 	case e.config.MaxPacketRate > 0:
-		// A flow record can hold all that the exporter has seen since MaxDelay before the gap.
-		_ = state.addLoss(causeSequenceGap, e.address, e.config.MaxPacketRate*(e.config.MaxDelay+duration).Seconds(), 1)
+		_ = state.addLoss(causeSequenceGap, e.address, e.boundPackets(duration), 1)
 	default:
 		_ = state.markUnbounded(causeSequenceGap, e.address, nil)
 	}
+}
+
+// boundDatagramRecords returns the most records of traffic that a full datagram of one of the domains of e can hold, and at least 1.
+func (e *exporter) boundDatagramRecords(ids ...domainID) float64 {
+	const ethernetPayloadBytes = 1472 // That of UDP at an MTU of 1,500.
+	payloadBytes, recordCount := max(ethernetPayloadBytes, e.maxPayloadBytes), max(int(e.datagramRecords.Get()), 1)
+	for _, id := range ids {
+		if id.Version == version5 {
+			recordCount = max(recordCount, payloadBytes/template5.minLength)
+		}
+		for _, t := range e.domains[id].templates {
+			if t.content == contentTraffic {
+				recordCount = max(recordCount, (payloadBytes-headerBytes[id.Version])/t.minLength)
+			}
+		}
+	}
+	return float64(recordCount)
 }

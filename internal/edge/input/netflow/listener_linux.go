@@ -19,12 +19,12 @@ func Open(config Config, logger *slog.Logger, registerer prometheus.Registerer) 
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	hasWriter, shared := false, new(amendments)
+	hasWriter, shared := false, new(telemetry.Amendments)
 	l, err := telemetry.NewListener(telemetry.ListenerConfig{
 		Protocol: "NetFlow", Address: config.Listen, Directions: config.Direction, MaxPacketBytes: cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes),
 		// To sample a flow record would add the square of its size to the variance.
 		CountsAllRecords: config.FindMaxDelay() > 0,
-		Logger:           logger, Registerer: registerer,
+		Amendments:       shared, Logger: logger, Registerer: registerer,
 	}, func(direction traffic.Direction, registerer prometheus.Registerer) *Receiver {
 		r := newReceiver(config, direction, registerer)
 		r.amendments, r.isReadOnly, hasWriter = shared, hasWriter, true
@@ -51,13 +51,6 @@ func (l *Listener) Reconfigure(config Config) error {
 		r.reconfigure(config)
 		return nil
 	})
-}
-
-// ListAmendments implements edge.AmendingInput.
-func (l *Listener) ListAmendments() traffic.EpochSpans {
-	l.Mutex.Lock()
-	defer l.Mutex.Unlock()
-	return l.Receiver.amendments.spans
 }
 
 // ExportExporters implements edge.ExporterRoster.

@@ -26,6 +26,7 @@ const (
 	causeUnknownInterface
 	causeWrongKind
 	causeNoAddresses
+	causeWrappedCounter
 	causeRateChange
 	causeDelayExceeded
 	causeTemplateUnconfirmed
@@ -51,6 +52,7 @@ var causes = [causeCount]struct {
 	causeUnknownInterface: {"unknown_interface", "", "its records state no interface, so interfaces cannot select them"},
 	causeWrongKind:        {"wrong_kind", "", "it is declared as kind: packets, and has sent a record of several packets, or one that is over 5 s old; set kind: flows"},
 	causeNoAddresses:      {"no_addresses", "", "its records lack the source or destination address"},
+	causeWrappedCounter:   {"wrapped_counter", "", "a record states under 20 bytes for each packet, so its byte counter has wrapped; export 64-bit counters, or shorten the active timeout"},
 	causeRateChange:       {"rate_change", "", "its sampling rate has changed, so either rate may apply to some records"},
 	causeDelayExceeded:    {"delay_exceeded", "", "a record is older than max_delay; shorten its flow timeouts, or raise max_delay"},
 	causeTemplateUnconfirmed: {"template_unconfirmed", "", "it has not repeated a template or sampling rate since datagrams were lost or the edge started; " +
@@ -93,6 +95,11 @@ func (s *epochState) noteCause(c cause, address netip.Addr, detail error) error 
 		s.causes[c] = fmt.Errorf("%s: exporter %s: %w", causes[c].name, address, detail)
 	}
 	return s.causes[c]
+}
+
+// noteDoubtedRate marks the epoch, whose records have taken a rate that the exporter may no longer use.
+func (s *epochState) noteDoubtedRate(address netip.Addr) {
+	_ = s.noteCause(causeTemplateUnconfirmed, address, errors.New("it has stopped announcing a sampling rate, or has not repeated one since its restart"))
 }
 
 // markUnbounded is noteCause for a loss that nothing limits, which makes the epoch Missing.

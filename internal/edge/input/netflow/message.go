@@ -49,6 +49,8 @@ type header struct {
 	uptime uint32
 	// rate5 is the sampling rate of NetFlow 5, or 0.
 	rate5 uint32
+	// hasOnlyTemplates is set for a datagram of NetFlow 9 without a data set.
+	hasOnlyTemplates bool
 }
 
 // IsDatagram reports whether a UDP payload starts as NetFlow 5, NetFlow 9 or IPFIX does.
@@ -71,6 +73,29 @@ func IsWellFormed(payload []byte) bool {
 	return err == nil && (!isEmpty || len(body) > 0)
 }
 
+// IsCutOff reports whether payload is only the start of a datagram whose header agrees with length, that of the whole UDP payload.
+func IsCutOff(payload []byte, length int) bool {
+	if len(payload) < 4 || len(payload) >= length {
+		return false
+	}
+	switch count := int(binary.BigEndian.Uint16(payload[2:])); binary.BigEndian.Uint16(payload) {
+	case version5:
+		return length == headerBytes[version5]+count*template5.minLength
+	case versionIPFIX:
+		return length == count
+	case version9:
+		offset := headerBytes[version9]
+		for offset+setHeaderBytes <= len(payload) {
+			setBytes := int(binary.BigEndian.Uint16(payload[offset+2:]))
+			if offset += setBytes; setBytes < setHeaderBytes {
+				return false
+			}
+		}
+		return offset <= length && count <= length/setHeaderBytes
+	}
+	return false
+}
+
 // parseHeader returns the header of a payload that IsDatagram, and its sets or, in NetFlow 5, its records.
 func parseHeader(payload []byte) (h header, body []byte, _ error) {
 	version, count := uint16(payload[1]), int(binary.BigEndian.Uint16(payload[2:]))
@@ -91,6 +116,7 @@ func parseHeader(payload []byte) (h header, body []byte, _ error) {
 	case version9:
 		// Exporters disagree on what its count includes, so the sets' lengths alone delimit it.
 		h = header{domain: domainID{version, readWord(16)}, sequence: readWord(12), exportSeconds: readWord(8), uptime: readWord(4)}
+		h.hasOnlyTemplates = !hasDataSet(body)
 	default:
 		h = header{domain: domainID{version, readWord(12)}, sequence: readWord(8), exportSeconds: readWord(4)}
 		if count < headerBytes[version] || count > len(payload) || !isZero(payload[count:]) {
@@ -114,6 +140,15 @@ func splitSet(body []byte) (id uint16, content, rest []byte, _ error) {
 		return setTemplates9, nil, nil, nil
 	}
 	return 0, nil, nil, errTruncatedSet
+}
+
+func hasDataSet(body []byte) bool {
+	for id := uint16(0); len(body) > 0; {
+		if id, _, body, _ = splitSet(body); id >= minDataSetID {
+			return true
+		}
+	}
+	return false
 }
 
 func isZero(data []byte) bool {

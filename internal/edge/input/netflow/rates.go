@@ -4,14 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
-)
 
-const (
-	// maxSamplerCount limits an exporter's announcements, and maxQueryCount its cached lookups.
-	maxSamplerCount = 1024
-	maxQueryCount   = 256
-	// announcementLifetime is the age, relative to a domain's newest announcement, at which another one is outdated.
-	announcementLifetime = time.Hour
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 )
 
 var (
@@ -19,74 +13,44 @@ var (
 	errAmbiguousRate = errors.New("several announced sampling rates may apply to its records; set override_rate, or export the sampler's ID")
 )
 
-// optionalID is an identifier plus 1, or 0 for none.
-type optionalID uint64
-
-func (r *record) readID(s slot) optionalID {
-	if !r.has(s) {
-		return 0
+// noteRecord adds what has been counted at a.Rate for the record that m has last looked up.
+func (a *announcement) noteRecord(m *messageReader, counted counters) {
+	if a.unconfirmed.add(counted); m.isLookupNew {
+		a.lastQuery, a.useEpoch, m.isLookupNew = m.lastQuery, m.recorder.Settings().Epoch, false
+		if a.State == announcementWithdrawn || a.State == announcementDoubted && a.Origin != m.header.domain {
+			m.epoch.noteDoubtedRate(m.exporter.address)
+		}
 	}
-	return optionalID(r.readUint(s)) + 1
-}
-
-// rateScope is what an announcement applies to, or what a record states about itself.
-type rateScope struct {
-	Domain    domainID   `json:"domain"`
-	Sampler   optionalID `json:"sampler,omitempty"`
-	Template  optionalID `json:"template,omitempty"`
-	Interface optionalID `json:"interface,omitempty"`
-}
-
-// announcement is the state of one sampler. Its exported fields are stored.
-type announcement struct {
-	Scope rateScope `json:"scope"`
-	// OptionsTemplate keeps apart two announcements that differ in nothing else, which are then ambiguous.
-	OptionsTemplate uint16 `json:"options_template"`
-	// Rate is 0 if it is unknown. Refusal, unless empty, states why the sampler is not supported.
-	Rate    uint32    `json:"rate"`
-	Refusal string    `json:"refusal,omitempty"`
-	Time    time.Time `json:"time"`
-	// LowRate and HighRate bound the rates that were in force within the exporter's MaxDelay before ChangeTime.
-	LowRate    uint32    `json:"low_rate,omitempty"`
-	HighRate   uint32    `json:"high_rate,omitempty"`
-	ChangeTime time.Time `json:"change_time,omitzero"`
-	refresh    refresh
-	// unconfirmed has been counted at Rate since Time. The next announcement can show that another rate applied.
-	unconfirmed counters
-	// borrowedByOthers has been counted at Rate in other domains, and borrowedByOwn in its own for records that nothing
-	// ties to it. A new announcement can show that they have another rate.
-	borrowedByOthers, borrowedByOwn guessedCounters
-}
-
-// isSpecificTo reports whether s names the template or the interface of query.
-func (s rateScope) isSpecificTo(query rateScope) bool {
-	return s.Template != 0 && s.Template == query.Template || s.Interface != 0 && s.Interface == query.Interface
-}
-
-// noteBorrowing adds what has been counted at a.Rate for a record with the scope query.
-func (a *announcement) noteBorrowing(query rateScope, counted counters, now time.Time) {
-	if a.Scope.Domain != query.Domain {
-		a.borrowedByOthers.add(counted, now)
-	} else if query.Sampler == 0 && !a.Scope.isSpecificTo(query) {
-		a.borrowedByOwn.add(counted, now)
+	if a.Scope.Domain != m.lastQuery.Domain {
+		a.borrowedByOthers.add(counted, m.now)
+	} else if m.lastLookup.rank < rankSameID {
+		a.borrowedByOwn.add(counted, m.now)
 	}
 }
 
-// doubtBorrowedRates widens the bounds of the traffic to which a new announcement may have applied.
-func (m *messageReader) doubtBorrowedRates(scope rateScope, rate uint32) {
+// doubtBorrowedRates widens the bounds of the traffic to which added, a new announcement, may have applied.
+func (m *messageReader) doubtBorrowedRates(added *announcement) {
 	for _, a := range m.exporter.rates.announcements {
-		borrowed := &a.borrowedByOwn
-		if a.Scope.Domain != scope.Domain {
-			borrowed = &a.borrowedByOthers
+		if a.Scope.Domain != added.Scope.Domain {
+			if a.Scope.Sampler|a.Scope.Selector == added.Scope.Sampler|added.Scope.Selector {
+				m.doubtGuess(&a.borrowedByOthers, a.Rate, added.Rate)
+			}
+		} else if added.Scope.mayReplace(a.Scope, a.lastQuery) && !added.succeeds(a) {
+			m.doubtGuess(&a.borrowedByOwn, a.Rate, added.Rate)
 		}
-		if a.Scope.Domain == scope.Domain || a.Scope.Sampler == scope.Sampler {
-			m.doubtGuess(borrowed, a.Rate, rate)
-		}
-		// Another options template may have replaced that of a.
-		if a.Scope == scope && a.Rate != rate && a.unconfirmed.packetCount > 0 {
-			m.amendSince(a.Time)
+		// Another options template may have replaced that of a, or a restart may have changed its scope.
+		isUsed, isDiscarded := a.unconfirmed.packetCount > 0, a.State == announcementDiscarded
+		if a.Scope == added.Scope && (isUsed || isDiscarded) || isUsed && isDiscarded && added.Scope.rank(a.lastQuery) >= a.Scope.rank(a.lastQuery) {
+			if a.Rate != added.Rate {
+				m.amendSince(a.Time)
+			}
 		}
 	}
+}
+
+// succeeds reports whether a, which is new, has the scope of earlier, which has been refreshed without it.
+func (a *announcement) succeeds(earlier *announcement) bool {
+	return a.Scope == earlier.Scope && a.Origin == earlier.Origin && (earlier.Interval > 0 || earlier.State == announcementDiscarded)
 }
 
 // counters are packets and their bytes, before scaling.
@@ -111,103 +75,80 @@ func (m *messageReader) doubtGuess(guessed *guessedCounters, guessedRate, announ
 	if guessedRate == announcedRate {
 		return
 	}
-	if guessed.packetCount > 0 && m.now.Sub(guessed.lastTime) <= maxChangeDelay {
+	if guessed.packetCount > 0 && m.now.Sub(guessed.lastTime) <= telemetry.MaxEvidenceDelay {
 		m.addRateDoubt(guessed.counters, guessedRate, announcedRate)
 		m.amendSince(guessed.firstTime)
 	}
 	*guessed = guessedCounters{}
 }
 
-type rateLookup struct {
-	found *announcement
-	err   error
-}
-
-// rateTable holds an exporter's announcements.
-type rateTable struct {
-	announcements []*announcement
-	// lookups caches find until an announcement changes.
-	lookups map[rateScope]rateLookup
-	// hasInterfaceScope is set if the interface of a record can matter.
-	hasInterfaceScope bool
-}
-
-// replace sets the announcements.
-func (t *rateTable) replace(announcements []*announcement) {
-	t.announcements, t.lookups = announcements, nil
-	t.hasInterfaceScope = slices.ContainsFunc(announcements, func(a *announcement) bool { return a.Scope.Interface != 0 })
-}
-
-// find returns the announcement for a record with the given scope, or nil if there is none. A record that names a
-// sampler takes that of its domain, or else of any domain. Any other takes that of its template or interface, or else its domain's only rate.
-func (t *rateTable) find(query rateScope) (*announcement, error) {
-	if len(t.announcements) == 0 {
-		return nil, nil
-	}
-	lookup, isCached := t.lookups[query]
-	if isCached {
-		return lookup.found, lookup.err
-	}
-	rank := func(s rateScope) int {
-		isSameDomain := s.Domain == query.Domain
-		switch {
-		case query.Sampler != 0 && s.Sampler != query.Sampler, query.Sampler == 0 && !isSameDomain:
-			return 0
-		case !isSameDomain:
-			return 1
-		case !s.isSpecificTo(query):
-			return 2
+// findAnnouncement returns the announcement that a record of optionsTemplate refreshes, which it adds on first use.
+// It returns nil at the limit, and for a new one without a rate.
+func (m *messageReader) findAnnouncement(scope rateScope, optionsTemplate uint16, rate uint32, refusal string) (_ *announcement, isNew bool) {
+	e, table := m.exporter, &m.exporter.rates
+	for ; ; scope.Ordinal++ {
+		index := slices.IndexFunc(table.announcements, func(a *announcement) bool { return a.Scope == scope && a.OptionsTemplate == optionsTemplate })
+		if index < 0 {
+			break
 		}
-		return 3
-	}
-	bestRank := 1
-	for _, a := range t.announcements {
-		switch own := rank(a.Scope); {
-		case own > bestRank || own == bestRank && lookup.found == nil:
-			bestRank, lookup = own, rateLookup{found: a}
-		case own == bestRank && (a.Rate != lookup.found.Rate || a.Refusal != lookup.found.Refusal):
-			lookup.err = errAmbiguousRate
+		if a := table.announcements[index]; a.index != m.index || a.Rate == rate && a.Refusal == refusal {
+			return a, false
 		}
 	}
-	if t.lookups == nil || len(t.lookups) == maxQueryCount {
-		t.lookups = map[rateScope]rateLookup{}
+	if rate == 0 && refusal == "" {
+		return nil, false
 	}
-	t.lookups[query] = lookup
-	return lookup.found, lookup.err
+	if len(table.announcements) == maxSamplerCount {
+		m.deleteAnnouncements(e, func(a *announcement) bool { return a.State >= announcementWithdrawn })
+	}
+	if len(table.announcements) == maxSamplerCount || !m.reserveState(e, announcementBytes) {
+		m.markUnbounded(causeLimit, errStateLimit)
+		return nil, false
+	}
+	added := &announcement{Scope: scope, Origin: m.header.domain, OptionsTemplate: optionsTemplate, Rate: rate, Refusal: refusal}
+	m.doubtBorrowedRates(added)
+	for _, a := range table.announcements {
+		if !added.succeeds(a) {
+			continue
+		}
+		// Its next refresh, if there is one, makes different rates ambiguous.
+		if a.State != announcementDiscarded && a.Rate != rate && min(a.Rate, rate) != 0 {
+			m.addRateDoubt(a.unconfirmed, a.Rate, rate)
+			added.LowRate, added.HighRate, added.ChangeTime = min(a.Rate, rate), max(a.Rate, rate), m.now
+		}
+		a.State, a.unconfirmed = max(a.State, announcementWithdrawn), counters{}
+	}
+	table.replace(append(table.announcements, added))
+	m.doubtGuess(&e.assumed, e.config.DefaultRate, rate)
+	m.isStateChanged = true
+	return added, true
 }
 
 // announce stores the rate of an options record, or of a NetFlow 5 header.
 func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate uint32, refusal error, stated refresh) {
+	// Refreshes that are closer than minInterval are copies of one.
+	const minInterval = 500 * time.Millisecond
 	e, table := m.exporter, &m.exporter.rates
 	var cause string
 	if refusal != nil {
 		cause = refusal.Error()
 	}
-	index := slices.IndexFunc(table.announcements, func(a *announcement) bool { return a.Scope == scope && a.OptionsTemplate == optionsTemplate })
-	isNew := index < 0
-	if isNew {
-		if rate == 0 && refusal == nil {
-			return
-		}
-		if len(table.announcements) == maxSamplerCount || !m.reserveState(e, announcementBytes) {
-			m.markUnbounded(causeLimit, errStateLimit)
-			return
-		}
-		m.doubtBorrowedRates(scope, rate)
-		index, m.isStateChanged = len(table.announcements), true
-		table.replace(append(table.announcements, &announcement{Scope: scope, OptionsTemplate: optionsTemplate, Rate: rate, Refusal: cause}))
-		m.doubtGuess(&e.assumed, e.config.DefaultRate, rate)
-	}
-	a := table.announcements[index]
-	if m.now.Before(a.Time) && m.isFlushing {
+	a, isNew := m.findAnnouncement(scope, optionsTemplate, rate, cause)
+	if a == nil || m.now.Before(a.Time) && m.isFlushing {
 		return
 	}
-	if a.Rate != rate || a.Refusal != cause {
+	isChanged, wasDiscarded := a.Rate != rate || a.Refusal != cause, a.State == announcementDiscarded
+	if wasDiscarded || a.State == announcementWithdrawn {
+		m.doubtGuess(&e.assumed, e.config.DefaultRate, rate)
+		a.borrowedByOwn, a.borrowedByOthers = guessedCounters{}, guessedCounters{}
+		m.doubtBorrowedRates(&announcement{Scope: a.Scope, Rate: rate})
+	}
+	if isChanged {
 		// A NetFlow 5 header is never late, and a.unconfirmed lacks what an earlier run has counted.
 		if m.addRateDoubt(a.unconfirmed, a.Rate, rate); a.Rate != 0 && scope.Domain.Version != version5 && e.config.OverrideRate == 0 {
 			m.amendSince(a.Time)
 		}
-		if a.LowRate == 0 || m.now.Sub(a.ChangeTime) > e.config.MaxDelay {
+		if a.LowRate == 0 || m.now.Sub(a.ChangeTime) > e.config.findDelay() {
 			a.LowRate, a.HighRate = maxRate, 0
 		}
 		for _, known := range [...]uint32{a.Rate, rate} {
@@ -215,10 +156,18 @@ func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate u
 				a.LowRate, a.HighRate = min(a.LowRate, known), max(a.HighRate, known)
 			}
 		}
-		a.Rate, a.Refusal, a.ChangeTime, table.lookups, m.isStateChanged = rate, cause, m.now, nil, true
+		a.Rate, a.Refusal, a.ChangeTime, table.lookups = rate, cause, m.now, nil
 		a.refresh = refresh{} // If the datagram is late, either rate may be the newer one.
 	}
-	if a.Time, a.unconfirmed = m.now, (counters{}); !m.isLate || isNew {
+	if interval := m.now.Sub(a.Time); wasDiscarded {
+		a.LowRate, a.HighRate, a.Interval = 0, 0, 0 // The restart has emptied the exporter's cache.
+	} else if a.index != 0 && a.Time.After(m.domain.lossTime) && interval >= minInterval {
+		a.Interval = max(a.Interval, interval)
+	}
+	m.isStateChanged = m.isStateChanged || isChanged || a.State != announcementCurrent
+	table.setState(a, announcementCurrent)
+	a.Origin, a.previousTime, a.Time, a.index, a.unconfirmed = m.header.domain, a.Time, m.now, m.index, counters{}
+	if !m.isLate || isNew {
 		a.refresh = stated
 	}
 }
@@ -247,19 +196,13 @@ func (m *messageReader) readOptions(t *template) {
 	if !t.statesRate {
 		return
 	}
-	scope := rateScope{Domain: m.header.domain, Sampler: r.readID(slotSampler), Template: r.readID(slotTemplate)}
-	if number := r.readUint(slotDomain); number != 0 {
-		scope.Domain.Number = uint32(number)
-	}
-	if t.scopes>>slotInput&1 != 0 {
-		scope.Interface = r.readID(slotInput)
-	}
 	rate, err := r.readRate()
 	// The rate is only as certain as the template by which it was decoded.
-	m.announce(scope, t.id, rate, err, refresh{m.domain, min(m.index, t.refresh.index)})
+	m.announce(m.readOptionsScope(), t.id, rate, err, refresh{m.domain, min(m.index, t.refresh.index)})
 }
 
-// chooseRate returns the rate of m.record, which is 0 if none is stated, and the announcement that it is from, or nil.
+// chooseRate returns the rate that the exporter states for m.record, or 0, and the announcement that it is from, or nil.
+// It returns no announcement, and only errSampledFlows, if OverrideRate replaces that rate.
 func (m *messageReader) chooseRate(t *template) (rate uint32, _ *announcement, err error) {
 	r, e := &m.record, m.exporter
 	var a *announcement
@@ -267,13 +210,9 @@ func (m *messageReader) chooseRate(t *template) (rate uint32, _ *announcement, e
 		rate, err = r.readRate()
 	}
 	if rate == 0 && err == nil {
-		query := rateScope{Domain: m.header.domain, Sampler: r.readID(slotSampler), Template: optionalID(t.id) + 1}
-		if e.rates.hasInterfaceScope {
-			query.Interface = r.readID(slotInput)
-		}
-		if query != m.lastQuery {
-			m.lastQuery = query
-			if m.lastLookup.found, m.lastLookup.err = e.rates.find(query); m.lastLookup.found != nil && e.config.OverrideRate == 0 {
+		if query := m.readRecordScope(t); query != m.lastQuery {
+			m.lastQuery, m.isLookupNew = query, true
+			if m.lastLookup = e.rates.find(query); m.lastLookup.found != nil && e.config.OverrideRate == 0 {
 				m.noteUse(m.lastLookup.found.refresh)
 			}
 		}
@@ -288,7 +227,7 @@ func (m *messageReader) chooseRate(t *template) (rate uint32, _ *announcement, e
 		}
 	}
 	if e.config.OverrideRate != 0 && !errors.Is(err, errSampledFlows) {
-		return e.config.OverrideRate, nil, nil
+		return rate, nil, nil
 	}
 	return rate, a, err
 }

@@ -31,7 +31,9 @@ type Receiver struct {
 	digests    telemetry.DigestHistory
 	// epochs holds those that are not finished.
 	epochs     map[traffic.Epoch]*epochState
-	amendments *amendments
+	amendments *telemetry.Amendments
+	// unfinishedEpoch follows the last finished one.
+	unfinishedEpoch traffic.Epoch
 	storage
 
 	reader  messageReader
@@ -43,7 +45,7 @@ func newReceiver(config Config, direction traffic.Direction, registerer promethe
 	config.MaxPacketBytes = cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes)
 	r := &Receiver{
 		config: config, direction: direction, metrics: newMetrics(registerer),
-		exporters: map[netip.Addr]*exporter{}, epochs: map[traffic.Epoch]*epochState{}, amendments: new(amendments),
+		exporters: map[netip.Addr]*exporter{}, epochs: map[traffic.Epoch]*epochState{}, amendments: new(telemetry.Amendments),
 	}
 	r.reconfigure(config)
 	return r
@@ -57,6 +59,8 @@ type messageReader struct {
 	message
 	// isFlushing is set while the reader repeats what was held. Nothing is then held again.
 	isFlushing bool
+	// hasTemplate is set if the datagram has a template of traffic.
+	hasTemplate bool
 	// isRepeating is set for the records that were read before, and awaited their rate.
 	isRepeating bool
 	// held is the copy of message for the sets that are held, or nil.
@@ -68,6 +72,8 @@ type messageReader struct {
 	// lastQuery and lastLookup cache rateTable.find within a set.
 	lastQuery  rateScope
 	lastLookup rateLookup
+	// isLookupNew is set until a record has been counted by lastLookup.
+	isLookupNew bool
 	// selectedInterface is the ifIndex plus 1 that the recorder has selected, or 0.
 	selectedInterface uint64
 	// outcomes counts the records. selectedPackets is what those in the counted direction stand for.
@@ -114,6 +120,7 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	}
 	r.digests.Add(digest, now, r.isVerbatim)
 	m.exporter.metrics.receivedDatagrams.Inc()
+	m.exporter.maxPayloadBytes = max(m.exporter.maxPayloadBytes, len(payload))
 	isConsecutive := err == nil && m.readDatagram(h, body)
 	if err != nil {
 		m.discardDatagram(err)
@@ -170,7 +177,7 @@ func (m *messageReader) readDatagram(h header, body []byte) (isConsecutive bool)
 		m.restartDomain()
 	}
 	m.exporter.datagramCount++
-	m.index, m.isLate = m.exporter.datagramCount, m.domain.sequence.isLate(&m.header)
+	m.index, m.isLate = m.exporter.datagramCount, m.domain.sequence.isLate(&m.header, m.now)
 	if h.domain.Version == version5 {
 		m.announce(rateScope{Domain: h.domain}, 0, h.rate5, nil, refresh{m.domain, m.index})
 		err = m.readRecords(template5, body)
@@ -192,24 +199,28 @@ func (m *messageReader) readDatagram(h header, body []byte) (isConsecutive bool)
 }
 
 func (m *messageReader) observeSequence() (isConsecutive bool) {
-	isConsecutive, isOverlap := m.domain.sequence.observe(&m.header, m.usage, m.now, m.index)
-	if isOverlap {
+	m.compareCheckpoint()
+	placed := m.domain.sequence.observe(&m.header, m.usage, m.now, m.index)
+	if placed == placedOverlapping {
 		m.markUnbounded(causeSequenceGap, errors.New("it has used a sequence number twice; give each export process its own observation domain or source ID"))
 	}
-	return isConsecutive
+	return placed == placedNext
 }
 
 // restartDomain accounts for a restart, which has lost the exporter's cache and may have changed its templates.
 func (m *messageReader) restartDomain() {
-	// The gaps so far still count, in an epoch that has ended too.
-	m.domain.sequence = sequenceTracker{gaps: m.domain.sequence.gaps}
-	for index := range m.domain.sequence.gaps {
-		g := &m.domain.sequence.gaps[index]
-		g.end, g.isProvisional = g.start, false // Nothing fills it.
+	d, stopTime := m.domain, m.domain.sequence.latest.Arrival
+	if d.sequence.isStarted {
+		m.amendOutage(stopTime)
+	} else {
+		m.amendOutage(d.checkpoint.Time)
 	}
+	d.sequence.restart(m.header.domain.Version)
+	d.checkpoint, d.restartTime = telemetry.Checkpoint{}, m.now
 	m.markUnbounded(causeSilentExporter, errors.New("it has restarted, or several export processes share an observation domain"))
 	if !m.isVerbatim {
 		m.resetDomain(m.exporter, m.header.domain)
+		m.exporter.discardAnnouncements(m.header.domain, stopTime)
 	}
 }
 

@@ -211,7 +211,7 @@ func buildStream(version uint16, n numbering, sequence uint32, count int) (datag
 func TestSequences(t *testing.T) {
 	for _, sequence := range []uint32{5000, 1<<32 - 9} {
 		streams := [][][]byte{buildStream(9, 0, sequence, 8)}
-		for n := range numberingCount {
+		for n := range includesOwn << 1 {
 			streams = append(streams, buildStream(10, n, sequence, 8))
 		}
 		for index, stream := range streams {
@@ -385,7 +385,7 @@ func TestNewDataDirectoryExpectsTheShardsExporters(t *testing.T) {
 		t.Errorf("the first whole epoch is %d, %v; expected none", epoch, err)
 	}
 	b.assertEpoch("silent_exporter", 0)
-	if encoded, _ := b.receiver.exportRoster(); string(encoded) != `[{"address":"192.0.2.1"},{"address":"192.0.2.2"}]` {
+	if encoded, _ := b.receiver.exportRoster(); string(encoded) != `[{"address":"192.0.2.1","expected_domains":[38654705664]},{"address":"192.0.2.2"}]` {
 		t.Errorf("the roster is %s, expected the two listed exporters", encoded)
 	}
 }

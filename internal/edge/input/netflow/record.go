@@ -54,9 +54,18 @@ func (r *record) readSection() (section []byte, link packet.LinkType) {
 	return section, link
 }
 
+// isNotIP reports whether the record has no address, and an EtherType that carries no IP packet, such as that of ARP.
+func (r *record) isNotIP() bool {
+	switch r.readUint(slotEtherType) {
+	case 0, 0x0800, 0x86dd, 0x8847, 0x8848, 0x8100, 0x88a8, 0x9100, 0x8864: // None, IP, MPLS, VLAN tags and PPPoE.
+		return false
+	}
+	return r.readUint(slotDestinationIPv4) == 0 && isZero(r.readBytes(slotDestinationIPv6))
+}
+
 // readKeys sets h to the fields of a flow record, with the two ends exchanged if isReversed is set.
 // It reports whether the record lacks its addresses, or the protocol or port that it should have.
-func (r *record) readKeys(h *packet.Header, isReversed bool) (isIncomplete bool) {
+func (r *record) readKeys(h *packet.Header, hasIPv6First, isReversed bool) (isIncomplete bool) {
 	*h = packet.Header{}
 	source, destination, protocol := slotSourceIPv4, slotDestinationIPv4, uint8(r.readUint(slotProtocol))
 	sourcePort, destinationPort := slotSourcePort, slotDestinationPort
@@ -65,9 +74,13 @@ func (r *record) readKeys(h *packet.Header, isReversed bool) (isIncomplete bool)
 	} else if !isGeneral && protocol == traffic.ProtocolUDP {
 		sourcePort, destinationPort = slotUDPSourcePort, slotUDPDestinationPort
 	}
-	// A template with both families leaves the other one's addresses 0.
-	isIPv6 := r.has(slotSourceIPv6) && (!r.has(slotSourceIPv4) || r.readUint(slotIPVersion) == 6 ||
-		r.readUint(slotSourceIPv4)|r.readUint(slotDestinationIPv4) == 0 && !isZero(r.readBytes(slotDestinationIPv6)))
+	isIPv6 := r.has(slotSourceIPv6)
+	if isIPv6 && r.has(slotSourceIPv4) {
+		// A record leaves the other family's addresses 0, unless it is a tunnel's. The outer header then comes first.
+		hasIPv4, hasIPv6 := r.readUint(slotSourceIPv4)|r.readUint(slotDestinationIPv4) != 0, !isZero(r.readBytes(slotDestinationIPv6))
+		version := r.readUint(slotIPVersion)
+		isIPv6 = version == 6 || hasIPv6 && (!hasIPv4 || hasIPv6First && version != 4)
+	}
 	if isIPv6 {
 		source, destination = slotSourceIPv6, slotDestinationIPv6
 	}

@@ -52,6 +52,8 @@ func (m *messageReader) noteTemplateUse(t *template) {
 
 // refreshTemplate records that m has defined t in place of previous, which is nil, another template, or t itself.
 func (m *messageReader) refreshTemplate(previous, t *template) {
+	m.usage.templateCount++
+	m.hasTemplate = m.hasTemplate || t.content == contentTraffic
 	isRedefinition := previous != nil && previous != t
 	// An IPFIX message of templates takes no sequence number, so an earlier copy of this one can be lost without a gap.
 	if isRedefinition && previous.useIndex > previous.refresh.index && (m.isLate || m.header.domain.Version == versionIPFIX) {
@@ -84,11 +86,11 @@ func (e *exporter) checkRefreshes(state *epochState, epochEnd time.Time) {
 	isMarked := isUnconfirmed(nil, unknownIndex)
 	for _, d := range e.domains {
 		if hasUnnumberedLoss {
-			d.lossIndex = e.datagramCount + 1
+			d.lossIndex, d.lossTime = e.datagramCount+1, epochEnd
 		}
-		for _, g := range d.sequence.gaps {
-			if g.endTime.Before(epochEnd) {
-				d.lossIndex = max(d.lossIndex, g.endIndex)
+		for _, g := range d.sequence.chosen().gaps {
+			if g.EndTime.Before(epochEnd) {
+				d.lossIndex, d.lossTime = max(d.lossIndex, datagramIndex(g.EndIndex)), findLater(d.lossTime, g.EndTime)
 			}
 		}
 		isMarked = isMarked || isUnconfirmed(d, d.lossIndex)

@@ -1,18 +1,19 @@
 package netflow
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
-	"math"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -48,18 +49,22 @@ type storedState struct {
 	Amendments traffic.EpochSpans `json:"amendments,omitempty"`
 }
 
-// storedExporter is also the entry of the shard's copy, which has only Address.
 type storedExporter struct {
 	Address       netip.Addr     `json:"address"`
 	Domains       []storedDomain `json:"domains,omitempty"`
 	Announcements []announcement `json:"announcements,omitempty"`
+	// Rates is nil in a file of a release that did not store them.
+	Rates       *declaredRates `json:"rates,omitempty"`
+	FormerRates []formerRates  `json:"former_rates,omitempty"`
 }
 
 type storedDomain struct {
-	ID               domainID    `json:"id"`
-	Latest           position    `json:"latest"`
-	InitMilliseconds uint64      `json:"init_milliseconds,omitempty"`
-	Templates        []storedSet `json:"templates,omitempty"`
+	ID               domainID             `json:"id"`
+	Latest           position             `json:"latest"`
+	InitMilliseconds uint64               `json:"init_milliseconds,omitempty"`
+	Templates        []storedSet          `json:"templates,omitempty"`
+	Numbering        numbering            `json:"numbering,omitempty"`
+	Checkpoint       telemetry.Checkpoint `json:"checkpoint,omitzero"`
 	storedLiveness
 }
 
@@ -85,7 +90,7 @@ func (r *Receiver) loadState() {
 		return
 	}
 	r.isRestored = r.isRestored || stored.IsRestored
-	r.amendments.spans = r.amendments.spans.Add(stored.Amendments...)
+	r.amendments.Spans = r.amendments.Spans.Add(stored.Amendments...)
 	for _, entry := range stored.Exporters {
 		if e := r.expectExporter(entry.Address); e != nil {
 			r.loadExporter(e, entry)
@@ -94,8 +99,12 @@ func (r *Receiver) loadState() {
 }
 
 func (r *Receiver) loadExporter(e *exporter, entry storedExporter) {
+	if e.formerRates = entry.FormerRates; entry.Rates != nil {
+		e.noteFormerRates(*entry.Rates)
+	}
 	for _, stored := range entry.Domains {
 		if d := r.findDomain(e, stored.ID); d != nil {
+			d.sequence.candidates, d.checkpoint = listCandidates(stored.ID.Version, stored.Numbering), stored.Checkpoint
 			d.sequence.latest, d.initMilliseconds, d.storedLiveness = stored.Latest, stored.InitMilliseconds, stored.storedLiveness
 			for _, set := range stored.Templates {
 				// After an error, its sets await the template.
@@ -106,6 +115,7 @@ func (r *Receiver) loadExporter(e *exporter, entry storedExporter) {
 	var announcements []*announcement
 	for _, a := range entry.Announcements[:min(len(entry.Announcements), maxSamplerCount)] {
 		if a.Rate <= maxRate && r.reserveState(e, announcementBytes) {
+			a.Origin = cmp.Or(a.Origin, a.Scope.Domain)
 			announcements = append(announcements, &a)
 		}
 	}
@@ -114,13 +124,14 @@ func (r *Receiver) loadExporter(e *exporter, entry storedExporter) {
 
 // snapshotState shares only immutable memory with r.
 func (r *Receiver) snapshotState() storedState {
-	stored := storedState{IsRestored: r.isRestored, Exporters: r.listExporters(), Amendments: r.amendments.spans}
+	stored := storedState{IsRestored: r.isRestored, Exporters: r.listExporters(), Amendments: r.amendments.Spans}
 	for index := range stored.Exporters {
 		entry := &stored.Exporters[index]
 		e := r.exporters[entry.Address]
+		entry.Rates, entry.FormerRates = new(e.config.listRates()), slices.Clone(e.formerRates)
 		for id, d := range e.domains {
 			added := storedDomain{ID: id, Latest: d.sequence.latest, InitMilliseconds: d.initMilliseconds, storedLiveness: d.storedLiveness}
-			added.PacketRate = d.measureSilence().PacketRate
+			added.Numbering, added.Checkpoint, added.PacketRate = d.sequence.chosen().numbering, d.checkpoint, d.measureSilence().PacketRate
 			for _, t := range d.templates {
 				added.Templates = append(added.Templates, storedSet{t.setID, t.definition})
 			}
@@ -149,7 +160,7 @@ func (r *Receiver) SaveStateWithin(timeout time.Duration) (err error) {
 			return err
 		}
 	}
-	if r.unsavedEpochCount++; (r.isStateChanged || r.amendments.isChanged || r.unsavedEpochCount >= stateRefreshEpochs) && r.startWrite() {
+	if r.unsavedEpochCount++; (r.isStateChanged || r.amendments.IsChanged || r.unsavedEpochCount >= stateRefreshEpochs) && r.startWrite() {
 		return r.awaitWrite(time.After(timeout))
 	}
 	return err
@@ -157,6 +168,10 @@ func (r *Receiver) SaveStateWithin(timeout time.Duration) (err error) {
 
 // SaveState implements telemetry.Receiver.
 func (r *Receiver) SaveState() error {
+	for _, e := range r.exporters {
+		r.amendGaps(e, r.unfinishedEpoch)
+		r.updateCheckpoints(e)
+	}
 	if r.runningWrite != nil {
 		_ = r.awaitWrite(nil) // The next write repeats it.
 	}
@@ -173,7 +188,7 @@ func (r *Receiver) startWrite() bool {
 		return false
 	}
 	stored, result := r.snapshotState(), make(chan error, 1)
-	r.isStateChanged, r.amendments.isChanged, r.unsavedEpochCount, r.runningWrite = false, false, 0, result
+	r.isStateChanged, r.amendments.IsChanged, r.unsavedEpochCount, r.runningWrite = false, false, 0, result
 	go func() {
 		encoded, err := json.Marshal(stored)
 		if err = errors.Join(err, configfile.CreateDirectory(directory)); err == nil {
@@ -195,35 +210,4 @@ func (r *Receiver) awaitWrite(timeout <-chan time.Time) error {
 	case <-timeout:
 		return errSlowWrite
 	}
-}
-
-// exportRoster returns the copy for the shard, or nil until restoreRoster has succeeded in this data directory.
-func (r *Receiver) exportRoster() ([]byte, error) {
-	if r.loadError != nil || !r.isRestored {
-		return nil, r.loadError
-	}
-	return json.Marshal(r.listExporters())
-}
-
-// restoreRoster also expects the exporters of encoded, a result of exportRoster that may be empty.
-// The finished epochs before firstEpoch lack one of them.
-func (r *Receiver) restoreRoster(encoded []byte) (firstEpoch traffic.Epoch, _ error) {
-	var entries []storedExporter
-	if len(encoded) > 0 {
-		if err := json.Unmarshal(encoded, &entries); err != nil {
-			return 0, fmt.Errorf("decode the shard's copy of the exporters: %w", err)
-		}
-	}
-	for _, entry := range entries {
-		if known := r.exporters[entry.Address]; known != nil && known.isExpected {
-			continue // The epochs that lack it are Missing.
-		}
-		if e := r.expectExporter(entry.Address); e != nil && e.activity.FirstSeen.IsZero() {
-			firstEpoch = math.MaxInt64
-		} else if e != nil {
-			firstEpoch = max(firstEpoch, traffic.EpochAt(e.activity.FirstSeen)+1)
-		}
-	}
-	r.isRestored, r.isStateChanged = true, true
-	return firstEpoch, nil
 }

@@ -42,11 +42,14 @@ const (
 	slotSourceIPv6
 	slotDestinationIPv6
 	slotIPVersion
+	slotEtherType
 	slotTTL
 	slotInput
 	slotOutput
 	slotDirection
 	slotSampler
+	slotSelector
+	slotComponent
 	slotFrameBytes
 	slotFrameSection
 	slotIPSection
@@ -88,12 +91,13 @@ var elementSlots = [...]slot{
 	11: slotDestinationPort, 12: slotDestinationIPv4, 14: slotOutput, 21: slotEndUptime, 22: slotStartUptime,
 	23: slotPostBytes, 24: slotPostPackets, 27: slotSourceIPv6, 28: slotDestinationIPv6, 34: slotInterval, 48: slotSampler,
 	50: slotRandomInterval, 60: slotIPVersion, 61: slotDirection, 85: slotTotalCounter, 86: slotTotalCounter,
+	141: slotComponent, 142: slotComponent, 143: slotComponent,
 	145: slotTemplate, 149: slotDomain, 150: slotStartSeconds, 151: slotEndSeconds, 152: slotStartMilliseconds,
 	153: slotEndMilliseconds, 154: slotStartNTP, 155: slotEndNTP, 156: slotStartNTP, 157: slotEndNTP, 158: slotStartDelta,
 	159: slotEndDelta, 160: slotInitMilliseconds, 171: slotTotalCounter, 172: slotTotalCounter,
 	180: slotUDPSourcePort, 181: slotUDPDestinationPort, 182: slotTCPSourcePort, 183: slotTCPDestinationPort, 192: slotTTL,
-	231: slotFirewallCounter, 232: slotFirewallCounter, 298: slotFirewallCounter, 299: slotFirewallCounter,
-	302: slotSampler, 304: slotAlgorithm, 305: slotPacketInterval, 306: slotPacketSpace, 309: slotSampleSize,
+	231: slotFirewallCounter, 232: slotFirewallCounter, 256: slotEtherType, 298: slotFirewallCounter, 299: slotFirewallCounter,
+	302: slotSelector, 304: slotAlgorithm, 305: slotPacketInterval, 306: slotPacketSpace, 309: slotSampleSize,
 	310: slotPopulation, 311: slotProbability, 312: slotFrameBytes, 313: slotIPSection, 315: slotFrameSection,
 	352: slotLinkBytes, 353: slotTotalCounter, 390: slotFlowSelection, 396: slotFlowSelection, 397: slotFlowSelection,
 	398: slotFlowSelection, 399: slotFlowSelection, 409: slotSectionOffset, 410: slotSectionBytes,
@@ -158,8 +162,8 @@ type template struct {
 	fields []field
 	// statesRate is set if a field describes a sampler.
 	statesRate bool
-	// scopes has the bit 1 << slot for each scope field of an options template.
-	scopes uint64
+	// hasIPv6First is set if its IPv6 source precedes any IPv4 source.
+	hasIPv6First bool
 }
 
 var errTruncatedTemplate = errors.New("a template is truncated")
@@ -203,9 +207,7 @@ func parseTemplate(setID uint16, data []byte) (_ *template, length int, _ error)
 			f.slot = slotUnused
 		}
 		fields[index], t.spans[f.slot] = f, span{uint16(t.minLength), f.length}
-		if index < scopeCount {
-			t.scopes |= 1 << f.slot
-		}
+		t.hasIPv6First = t.hasIPv6First || f.slot == slotSourceIPv6 && !t.has(slotSourceIPv4)
 		t.statesRate = t.statesRate || f.slot >= slotInterval && f.slot <= slotFlowSelection
 		if f.length == variableLength {
 			isVariable, f.length = true, 1
@@ -225,11 +227,11 @@ func parseTemplate(setID uint16, data []byte) (_ *template, length int, _ error)
 
 // parseField reads a field specifier. The scope fields of NetFlow 9 have numbers of their own.
 func parseField(specifier []byte, isScope9 bool) field {
-	const interfaceScope9, templateScope9 = 2, 5
+	const interfaceScope9, lineCardScope9, cacheScope9, templateScope9 = 2, 3, 4, 5
 	element, f := binary.BigEndian.Uint16(specifier), field{length: binary.BigEndian.Uint16(specifier[2:])}
 	switch {
 	case isScope9:
-		f.slot = map[uint16]slot{interfaceScope9: slotInput, templateScope9: slotTemplate}[element]
+		f.slot = map[uint16]slot{interfaceScope9: slotInput, lineCardScope9: slotComponent, cacheScope9: slotComponent, templateScope9: slotTemplate}[element]
 	case len(specifier) > 4:
 		if binary.BigEndian.Uint32(specifier[4:]) == reverseEnterprise {
 			f.slot = map[uint16]slot{1: slotReverseBytes, 2: slotReversePackets}[element&0x7fff]

@@ -66,6 +66,8 @@ type ExporterConfig struct {
 	HasWireFrames bool `yaml:"wire_frames,omitempty"`
 	// MinMTU is the smallest IP length of a buffer's full segments. Zero selects minSegmentMTU, or MTU if that is less.
 	MinMTU uint32 `yaml:"min_mtu,omitempty"`
+	// MaxPacketRate, in packets per second, bounds the traffic of a dead agent. Without it that makes the epoch Missing.
+	MaxPacketRate float64 `yaml:"max_packet_rate,omitempty"`
 	// IgnoresCounters disables the comparison of the samples with sample numbers, sample
 	// pools and interface counters, for an agent that maintains them wrongly.
 	IgnoresCounters bool `yaml:"ignore_counters,omitempty"`
@@ -107,7 +109,7 @@ func (c ExporterConfig) Validate() error {
 	if c.SampledDirection == traffic.BothDirections {
 		return errors.New("sampled_direction is both; omit it for an agent that samples both directions")
 	}
-	return nil
+	return telemetry.CheckMaxPacketRate(c.MaxPacketRate)
 }
 
 func (c *Config) applyDefaults() {

@@ -37,6 +37,14 @@ func (c *Config) isIgnored(agent, sender netip.Addr) bool {
 	})
 }
 
+// isSenderIgnored reports whether sender never counts for agent. An ignored prefix that also contains agent yields to the longer one that lists it.
+func (c *Config) isSenderIgnored(agent, sender netip.Addr) bool {
+	return telemetry.IsIgnored(c.Exporters, c.Ignore, sender) &&
+		slices.ContainsFunc(c.Ignore, func(ignored telemetry.AddressRange) bool {
+			return ignored.Contains(sender) && !ignored.Contains(agent) && ignored.Bits() > 0
+		})
+}
+
 // ListAllAgents returns Config.Exporters that give every agent the same settings.
 func ListAllAgents(settings ExporterConfig) (exporters []ExporterConfig) {
 	for _, settings.Address = range telemetry.ListAllAddresses() {
@@ -49,21 +57,15 @@ func ListAllAgents(settings ExporterConfig) (exporters []ExporterConfig) {
 func (r *Receiver) isExpected(entry rosterEntry) bool {
 	address := selectAddress(entry.Address, entry.Sender)
 	_, isListed := r.config.findExporter(address)
-	return isListed || !address.IsValid()
+	return isListed && !r.config.isSenderIgnored(entry.Address, entry.Sender) || !address.IsValid()
 }
 
-// reconfigure applies the Exporters and Ignore of a valid config. An exporter with unchanged settings keeps its state.
-// One with other settings starts as after a restart of the edge, and one that is no longer listed is retired.
+// reconfigure applies the Exporters and Ignore of a valid config. An exporter that is no longer listed is retired.
 func (r *Receiver) reconfigure(config Config) {
 	r.config.Exporters, r.config.Ignore = config.Exporters, config.Ignore
-	var changed []rosterEntry
 	r.exporters = slices.DeleteFunc(r.exporters, func(e *exporter) bool {
-		settings, isListed := r.config.findExporter(e.selectAddress())
-		if e.device.config.Address = settings.Address; isListed && reflect.DeepEqual(settings, e.device.config) {
+		if r.isExpected(e.buildEntry()) {
 			return false
-		}
-		if isListed && !e.mayBeSuccessor {
-			changed = append(changed, e.buildEntry())
 		}
 		r.exportersByAgent[e.agent] = slices.DeleteFunc(r.exportersByAgent[e.agent], func(other *exporter) bool { return other == e })
 		if len(r.exportersByAgent[e.agent]) == 0 {
@@ -73,14 +75,56 @@ func (r *Receiver) reconfigure(config Config) {
 		r.entryCount -= len(e.sources)
 		return true
 	})
+	for _, e := range r.exporters {
+		settings, _ := r.config.findExporter(e.selectAddress())
+		r.reconfigureDevice(e.device, settings)
+	}
 	for _, d := range slices.Clone(r.devices) {
 		r.deleteUnusedDevice(d)
 	}
-	for _, entry := range changed {
-		r.addExporter(entry).isSilent = true
-	}
 	r.awaited = slices.DeleteFunc(r.awaited, func(entry rosterEntry) bool { return !r.isExpected(entry) })
 	r.isRosterChanged = r.rosterError == nil // An unreadable file is never overwritten.
+}
+
+// reconfigureDevice applies settings to d, and forgets only what d has learned by its former ones.
+func (r *Receiver) reconfigureDevice(d *device, settings ExporterConfig) {
+	former := d.config
+	if d.config, former.Address = settings, settings.Address; reflect.DeepEqual(former, settings) {
+		return
+	}
+	d.samplesBuffers, d.rate = false, cmp.Or(settings.OverrideRate, d.rate, settings.DefaultRate)
+	selectsOthers := !slices.Equal(former.Interfaces, settings.Interfaces) || former.SampledDirection != settings.SampledDirection
+	if selectsOthers {
+		d.hasSelectedSample, d.hasOtherDirection, d.directionProof = false, false, directionProof{}
+		for _, index := range settings.Interfaces {
+			if d.ports[interfaceID(index)] == nil {
+				d.ports[interfaceID(index)] = &port{isListed: true}
+			}
+		}
+		for id, p := range d.ports {
+			isListed := slices.Contains(settings.Interfaces, uint32(id))
+			if isListed && !p.isListed {
+				r.entryCount--
+			} else if p.isListed && !isListed {
+				r.entryCount++
+			}
+			p.isListed, p.isSampled, p.directionProof = isListed, false, directionProof{}
+		}
+	}
+	// A counter's interval would have samples by both settings.
+	for _, p := range d.ports {
+		p.hasCounters, p.reconciler, p.shortfall = false, reconciler{}, 0
+	}
+	for _, e := range r.exporters {
+		if e.device == d {
+			e.isRescaled = e.isRescaled || selectsOthers || former.OverrideRate != settings.OverrideRate
+			for _, s := range e.sources {
+				if s.pool = (reconciler{}); former.SampledDirection != settings.SampledDirection {
+					s.evidence, s.unobservedCount = directionEvidence{}, 0
+				}
+			}
+		}
+	}
 }
 
 // deleteUnusedDevice deletes d if no exporter has it.

@@ -57,10 +57,10 @@ func TestNewSwitchCountsOrDegradesUnlessItIsIgnored(t *testing.T) {
 		"exporters: [10.0.0.9]\nignore: [10.0.0.10]":                          {"ccccc", 20_000},
 		"exporters: [10.0.0.9]\nignore: [192.0.2.201]":                        {"ccccc", 20_000},
 		"exporters: [10.0.0.9]\nignore: [0.0.0.0/0]":                          {"ccccc", 20_000},
-		"exporters: [10.0.0.0/24]":                                            {"ccccd", 40_000},
+		"exporters: [10.0.0.0/24]":                                            {"ccccm", 40_000},
 		"exporters: [10.0.0.0/24]\nignore: [10.0.0.10]":                       {"ccccc", 20_000},
-		"exporters: [{address: 10.0.0.0/24, override_rate: 7}]":               {"ccccd", 280},
-		"exporters: [{address: 10.0.0.10/31, override_rate: 7}, 10.0.0.0/24]": {"ccccd", 20_140},
+		"exporters: [{address: 10.0.0.0/24, override_rate: 7}]":               {"ccccm", 280},
+		"exporters: [{address: 10.0.0.10/31, override_rate: 7}, 10.0.0.0/24]": {"ccccm", 20_140},
 	} {
 		totals := replayEpochs(NewReceiver(requireConfig(t, text), nil), 11,
 			buildSteadySeries(testAgent, 1, 0, 111), sendFrom(otherSender, 5, buildSteadySeries(otherAgent, 1, 75, 100)))
@@ -121,7 +121,7 @@ func TestReloadAffectsOnlyChangedExporters(t *testing.T) {
 	}
 	assertEpochs(t, "added", totals[:5], "dddcc", 40_000)
 	assertEpochs(t, "changed", totals[5:8], "dcc", 20_200)
-	assertEpochs(t, "retired", totals[8:], "dcc", 20_000)
+	assertEpochs(t, "retired", totals[8:], "mcc", 20_000)
 	testkit.RequireNoError(t, receiver.SaveState())
 	restarted := newTestReceiver(Config{DataDirectory: config.DataDirectory})
 	if restarted.loadExporters(); len(restarted.exporters) != 1 || len(receiver.devices) != 1 || receiver.entryCount != 1 {
@@ -206,4 +206,25 @@ func TestRestartsAndSingleRepeatsAreNoSharedSubAgent(t *testing.T) {
 		}
 		assertEpochs(t, name, replayEpochs(newTestReceiver(Config{}), 60, sendFrom(testSender, 1e5, datagrams))[58:], "cc", 20_000)
 	}
+}
+
+func TestIgnoredSourceAddressNeverCounts(t *testing.T) {
+	config := requireConfig(t, "exporters: [10.0.0.9]")
+	series := [][]timedDatagram{sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 1000, 0, 21)), sendFrom(otherSender, 5, buildSteadySeries(testAgent, 1, 0, 21))}
+	receiver := NewReceiver(config, nil)
+	assertEpochs(t, "not ignored", replayEpochs(receiver, 2, series...)[1:], "c", 40_000)
+	config.Ignore = append(config.Ignore, parseRange(otherSender.String()))
+	if receiver.reconfigure(config); len(receiver.exporters) != 1 {
+		t.Errorf("%d exporters remain after the reload, expected 1", len(receiver.exporters))
+	}
+	assertEpochs(t, "ignored", replayEpochs(NewReceiver(config, nil), 2, series...)[1:], "c", 20_000)
+}
+
+func TestReloadKeepsAQuietExporterAlive(t *testing.T) {
+	receiver := NewReceiver(requireConfig(t, "exporters: [10.0.0.0/24]"), nil)
+	_, err := measureEpoch(receiver, 1, 1, buildDatagram(1, testSample), inputtest.BuildSFlowDatagram(otherAgent, 1, testSample))
+	testkit.RequireNoError(t, err)
+	receiver.reconfigure(requireConfig(t, "exporters: [10.0.0.0/24, {address: 10.0.0.10, wire_frames: true}]"))
+	measurement, _ := measureEpoch(receiver, 2, 1, buildDatagram(2, testSample))
+	assertEpochs(t, "reloaded", []meter.Totals{measurement.Totals}, "c", 1000)
 }

@@ -17,13 +17,28 @@ type exporter struct {
 	device      *device
 
 	sequence sequenceTracker
+	// sequenceTime is the arrival of sequence.highest.
+	sequenceTime time.Time
+	gaps         telemetry.Gaps
+	checkpoint   telemetry.Checkpoint
+	// firstSequence and firstUptime are those of the datagram that began sequence.
+	firstSequence, firstUptime uint32
 	// parts is kept only by a verbatim Receiver.
 	parts captureParts
 	// uptime is that of the latest datagram, in milliseconds.
-	uptime   uint32
-	activity telemetry.Activity
+	uptime uint32
+	// uptimeTime is when that datagram would have arrived with the shortest recent delay.
+	uptimeTime time.Time
+	activity   telemetry.Activity
+	// heartbeat is that of the counter samples, of which it has sent one if hasCounterSample is set.
+	heartbeat        telemetry.Heartbeat
+	hasCounterSample bool
+	// amendedSilence is the start of the last silence whose first epochs have been amended.
+	amendedSilence time.Time
 	// isSilent is set if it sent nothing in the last finished epoch, and should have.
 	isSilent bool
+	// isRescaled is set from a reload that changes what its samples count as, until its next datagram.
+	isRescaled bool
 	// wasAwaited is set if the edge expected it before learnedTime.
 	wasAwaited bool
 	// skippedCount is the number of datagrams in all gaps so far. gapTime is the arrival of the
@@ -36,9 +51,9 @@ type exporter struct {
 	// datagramSamples and sampleWeight bound the flow samples of a lost datagram, and the packets of each.
 	datagramSamples, sampleWeight telemetry.RecentMax
 
-	sources            map[sourceID]*source
-	lastSampleSequence uint32
-	metrics            exporterMetrics
+	sources                             map[sourceID]*source
+	lastSampleSequence, lastSampleDrops uint32
+	metrics                             exporterMetrics
 }
 
 // match states how a datagram fits an exporter that has its agentID. A higher value is a better fit.
@@ -63,9 +78,11 @@ func (e *exporter) matchDatagram(g *datagram, digest uint64, history *telemetry.
 	// bootDuration is the most by which a rebooted device's uptime can exceed its silence.
 	const bootDuration = time.Minute
 	silence := now.Sub(e.activity.LastSeen)
-	elapsed := time.Duration(int32(g.uptime-e.uptime)) * time.Millisecond
+	elapsed := measureUptime(e.uptime, g.uptime)
 	isSameClock := elapsed == 0 || (elapsed-silence).Abs() < clockTolerance
 	isRebooted := time.Duration(g.uptime)*time.Millisecond-bootDuration < silence
+	// A stalled path delays the latest datagram, this one or both, and loses those between them.
+	isAfterStall := elapsed > 0 && elapsed < now.Sub(e.uptimeTime)+clockTolerance && int32(g.sequence-e.sequence.highest) > 0
 	isNear := e.sequence.isNear(g.sequence)
 	isBeforeWindow := e.sequence.isBeforeWindow(g.sequence)
 	switch {
@@ -83,10 +100,24 @@ func (e *exporter) matchDatagram(g *datagram, digest uint64, history *telemetry.
 		return matchContinued
 	case isSameClock && (isNear || sender == e.otherSender):
 		return matchMoved
-	case sender == e.sender && (isNear || isRebooted || !e.sequence.isStarted):
+	case sender == e.sender && (isNear || isRebooted || isAfterStall || !e.sequence.isStarted):
 		return matchRestarted
 	default:
 		return matchNone
+	}
+}
+
+// measureUptime returns the time from one uptime to another, which wrap around.
+func measureUptime(earlier, later uint32) time.Duration {
+	return time.Duration(int32(later-earlier)) * time.Millisecond
+}
+
+func (e *exporter) observeUptime(uptime uint32, now time.Time) {
+	const driftDivisor = 100 // The agent's clock may be 1% slow.
+	elapsed := measureUptime(e.uptime, uptime)
+	e.uptime, e.uptimeTime = uptime, e.uptimeTime.Add(elapsed+max(elapsed, 0)/driftDivisor)
+	if e.uptimeTime.After(now) || elapsed < -maxLateness || e.activity.LastSeen.IsZero() {
+		e.uptimeTime = now
 	}
 }
 

@@ -36,13 +36,17 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 		}
 	}
 	loss := r.findLoss(measurement.Epoch)
-	maps.DeleteFunc(r.losses, func(epoch traffic.Epoch, _ *epochLoss) bool { return epoch <= measurement.Epoch })
-	r.addDatagramLoss(loss)
+	defer maps.DeleteFunc(r.losses, func(epoch traffic.Epoch, _ *epochLoss) bool { return epoch <= measurement.Epoch })
+	r.amendments.Prune(measurement.Epoch)
+	if !r.IsVerbatim {
+		r.replacePredecessors(measurement.Epoch, now)
+	}
+	r.confirmExporters(measurement.Epoch, measurement.Epoch+1)
+	r.addDatagramLoss(loss, measurement.Epoch)
 	r.addSourceLoss(loss, measurement.Epoch.End())
 	r.addExclusionLoss(loss, measurement.Epoch.End())
 	var errs []error
 	if !r.IsVerbatim {
-		r.replacePredecessors(loss, measurement.Epoch, now)
 		errs = append(errs, r.checkExporters(measurement, loss, now), r.checkDevices(measurement, loss),
 			checkUnknownSender(loss, measurement.ExporterRate), r.checkConflicts(loss))
 	}
@@ -61,14 +65,25 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	return errors.Join(errs...)
 }
 
+// confirmExporters amends the gaps in the epochs before amendedEnd, and records which exporters have yet to confirm an epoch before unfinished.
+func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch) {
+	r.unfinishedEpoch = unfinished
+	for _, e := range r.exporters {
+		e.gaps.Amend(r.amendments, r.config.SilenceTimeout, amendedEnd)
+		if e.sequence.isStarted && e.checkpoint.Update(e.sequence.highest+1, e.sequenceTime, unfinished) {
+			r.isEvidenceChanged = true
+		}
+	}
+}
+
 // addDatagramLoss assumes that each lost datagram was as large as the largest recent one.
-func (r *Receiver) addDatagramLoss(loss *epochLoss) {
+func (r *Receiver) addDatagramLoss(loss *epochLoss, epoch traffic.Epoch) {
 	unattributedCount := loss.discardedDatagrams
 	var largestCount, largestWeight uint32 = 1, 1
 	for _, e := range r.exporters {
 		sampleCount := max(e.datagramSamples.Get(), 1)
 		weight := max(e.sampleWeight.Get(), e.device.rate, 1)
-		skippedCount := loss.skippedDatagrams[e]
+		skippedCount, _ := e.gaps.Measure(epoch)
 		if r.IsVerbatim {
 			skippedCount = e.parts.countSkipped()
 		}
@@ -112,10 +127,30 @@ func checkUnknownSender(loss *epochLoss, exporterRate uint32) error {
 	return loss.unknownSenderError
 }
 
-// isStopped reports whether e has stopped before end, given its datagrams until now.
-func (r *Receiver) isStopped(e *exporter, end, now time.Time) bool {
-	s := e.activity.MeasureSilence()
+// isStopped reports whether e has stopped before the end of epoch, given its datagrams until now.
+func (r *Receiver) isStopped(e *exporter, epoch traffic.Epoch, now time.Time) bool {
+	s, end := e.activity.MeasureSilenceAt(epoch), epoch.End()
 	return s.IsOverdue(now) && e.affectsEpoch(s, end) || end.Sub(s.Start) > r.config.SilenceTimeout
+}
+
+// addSilenceLoss adds the part of s, a silence of e, that lies in epoch before end. While e may only be idle,
+// its earlier load stands for that loss. Once it is dead, only MaxPacketRate bounds it.
+func (r *Receiver) addSilenceLoss(loss *epochLoss, e *exporter, s telemetry.Silence, epoch traffic.Epoch, end time.Time) {
+	duration := end.Sub(s.Start)
+	isDead := s.Start.Before(epoch.Start()) && duration > traffic.EpochDuration &&
+		(!e.hasCounterSample || duration > r.config.SilenceTimeout || e.heartbeat.IsOverdue(duration, r.config.SilenceTimeout))
+	if isDead && s.Start != e.amendedSilence {
+		e.amendedSilence = s.Start
+		r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, epoch)
+	}
+	switch weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout)); {
+	case e.device.config.MaxPacketRate > 0:
+		loss.addPackets(silentExporter, max(e.device.config.MaxPacketRate*s.MeasureOverlap(epoch.Start(), end).Seconds(), 1), 1)
+	case isDead:
+		loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
+	default:
+		loss.addPackets(silentExporter, max(s.EstimatePackets(epoch.Start(), end), float64(weight)), weight)
+	}
 }
 
 // addLateStartLoss assumes that an exporter had the same load before its first datagram as in the rest of the epoch.
@@ -143,16 +178,15 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 			continue
 		}
 		isExpected[e.selectAddress()] = true
-		s := e.activity.MeasureSilence()
-		isStopped := r.isStopped(e, end, now)
+		s := e.activity.MeasureSilenceAt(measurement.Epoch)
+		isStopped := r.isStopped(e, measurement.Epoch, now)
 		switch {
 		case e.activity.FirstSeen.IsZero() || !e.activity.FirstSeen.Before(end):
 			isStopped = true
 			s.Start = time.Time{}
 			loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
 		case isStopped:
-			weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout))
-			loss.addPackets(silentExporter, max(s.EstimatePackets(start, end), float64(weight)), weight)
+			r.addSilenceLoss(loss, e, s, measurement.Epoch, end)
 		}
 		isSilent := isStopped && s.Start.Before(start)
 		e.isSilent = isSilent && e.activity.LastSeen.Before(end)
@@ -230,6 +264,7 @@ func (r *Receiver) checkDevices(measurement *meter.Measurement, loss *epochLoss)
 func (r *Receiver) AwaitsConfirmation(epoch traffic.Epoch, now time.Time) bool {
 	return slices.ContainsFunc(r.exporters, func(e *exporter) bool {
 		s := e.activity.MeasureSilence()
-		return e.affectsEpoch(s, epoch.End()) && !s.IsOverdue(now) && s.IsOverdue(epoch.End().Add(telemetry.ConfirmationTimeout))
+		return e.gaps.AwaitsDatagram(epoch, now) ||
+			e.affectsEpoch(s, epoch.End()) && !s.IsOverdue(now) && s.IsOverdue(epoch.End().Add(telemetry.ConfirmationTimeout))
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -117,8 +118,8 @@ func TestStoppedExporterMakesEpochsPartial(t *testing.T) {
 		"network outage":              {Config{}, slices.Concat(busy, buildSeries(1280, 35, 55, 0.125, testSample)), "cdmdcdm"},
 		"restart at once":             {Config{}, slices.Concat(busy, buildSeries(1, 15, 30, 0.125, testSample)), "ccc"},
 		"restart in the epoch":        {Config{}, slices.Concat(busy, buildSeries(1, 18, 30, 0.125, testSample)), "cdc"},
-		"restart in the next":         {Config{}, slices.Concat(busy, buildSeries(1, 25, 40, 0.125, testSample)), "cddc"},
-		"restart when silent":         {Config{}, slices.Concat(busy, buildSeries(1, 35, 50, 0.125, testSample)), "cdmdc"},
+		"restart in the next":         {Config{}, slices.Concat(busy, buildSeries(1, 25, 40, 0.125, testSample)), "cdmc"},
+		"restart when silent":         {Config{}, slices.Concat(busy, buildSeries(1, 35, 50, 0.125, testSample)), "cdmmc"},
 		"listed starts late":          {listed, buildSeries(1, 15, 30, 0.125, testSample), "mdc"},
 		"other direction":             {Config{}, buildSeries(1, 0, 30, 0.125, egressSample), "mmm"},
 		"configured direction":        {Config{Direction: traffic.EgressOnly}, buildSeries(1, 0, 30, 0.125, egressSample), "ccc"},
@@ -188,5 +189,67 @@ func TestSilenceDetectionRates(t *testing.T) {
 		if limit := 2*sampleRate + telemetry.GapFactor*(math.Log(60*sampleRate)+5); largestShortfall > limit || falseAlarmCount > trialCount*(liveEpochCount-warmUpEpochCount)/200 {
 			t.Errorf("%g samples/s: expected at most 0.5%% false alarms and a shortfall of %.1f samples", sampleRate, limit)
 		}
+	}
+}
+
+func assertAmendments(t *testing.T, receiver *Receiver, first, end traffic.Epoch) {
+	t.Helper()
+	if actual, expected := receiver.amendments.Spans, (traffic.EpochSpans{}.Add(traffic.EpochSpan{First: first, End: end})); !slices.Equal(actual, expected) {
+		t.Errorf("the amendments are %v, expected %v", actual, expected)
+	}
+}
+
+// The path stalls from second 11.5 to 18.5, and keeps its first datagrams.
+func TestStalledPathHidesNoLoss(t *testing.T) {
+	datagrams := sendFrom(testSender, 1e5, buildSeries(1000, 0, 31, 0.01, testSample))
+	for index := 1150; index < 1200; index++ {
+		datagrams[index].seconds = 18.5
+	}
+	totals := replayEpochs(newTestReceiver(Config{}), 3, slices.Delete(datagrams, 1200, 1851))
+	if assertEpochs(t, "stall", totals, "cdc", 1_000_000); totals[1].LostPackets < 651_000 {
+		t.Errorf("epoch 1 has %+v, expected a loss of 651000 packets", totals[1])
+	}
+}
+
+// The first agent pauses from second 13 to 30.3, while epoch 2 awaits the second. Only its sample numbers show that.
+func TestReturnAfterTheBoundaryHidesNoPause(t *testing.T) {
+	paused := slices.Delete(generateSeries(testAgent, 1, 0.05, 51, 0.1, repeatSamples()), 130, 303)
+	for index := range paused {
+		paused[index].payload = buildDatagram(uint32(index+1), sample{Sequence: uint32(10*paused[index].seconds) + 1, Rate: 1000, Frame: testFrame}.Encode())
+	}
+	receiver := newTestReceiver(Config{})
+	bursts := generateSeries(otherAgent, 1, 0.7, 51, 1.0/32, repeatSamples(testSample))
+	for index := range bursts {
+		bursts[index].seconds = 0.7 + float64(index/32)
+	}
+	totals := replayEpochs(receiver, 5, paused, bursts)
+	if actual := describeEpochs(totals); actual != "cdmdc" {
+		t.Errorf("the epochs are %s, expected cdmdc", actual)
+	}
+	assertAmendments(t, receiver, 1, 2)
+}
+
+func TestGapOfAQuietAgentAmendsTheEpochsSinceItsPreviousDatagram(t *testing.T) {
+	config := Config{DataDirectory: t.TempDir()}
+	receiver := newTestReceiver(config)
+	totals := replayEpochs(receiver, 4, buildSeries(1, 5, 20, 10, testSample), buildSeries(53, 25, 40, 10, testSample))
+	assertEpochs(t, "gap", totals, "ccdc", 1000)
+	testkit.RequireNoError(t, receiver.SaveState())
+	restarted := newTestReceiver(config)
+	restarted.loadExporters()
+	assertAmendments(t, restarted, 1, 2)
+}
+
+// The second agent stops at second 45. Its counter samples were 10 s apart.
+func TestDeadAgentHasOnlyADeclaredBound(t *testing.T) {
+	for maxPacketRate, expected := range map[float64]string{0: "ccccddmm", 1e6: "ccccdddd"} {
+		receiver := newTestReceiver(Config{Exporters: ListAllAgents(ExporterConfig{MaxPacketRate: maxPacketRate})})
+		totals := replayEpochs(receiver, 8, buildSteadySeries(testAgent, 1, 0, 81), generateSeries(otherAgent, 1, 0, 45, 0.125, func(index uint32) [][]byte {
+			return [][]byte{testSample, emptyCounters}[:2-min(index%80, 1)]
+		}))
+		if assertEpochs(t, "dead", totals, expected, 20_000); float64(totals[7].LostPackets) < 10*maxPacketRate {
+			t.Errorf("the last epoch has %+v, expected a loss of %g", totals[7], 10*maxPacketRate)
+		}
+		assertAmendments(t, receiver, 4, 6)
 	}
 }

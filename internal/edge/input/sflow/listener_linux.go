@@ -28,13 +28,15 @@ func newListener(config Config, logger *slog.Logger, registerer prometheus.Regis
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	hasWriter, shared := false, new(telemetry.Amendments)
 	l, err := telemetry.NewListener(telemetry.ListenerConfig{
 		Protocol: "sFlow", Address: config.Listen, Directions: config.Direction, MaxPacketBytes: cmp.Or(config.MaxPacketBytes, DefaultMaxPacketBytes),
-		Logger: logger, Registerer: registerer,
+		Amendments: shared, Logger: logger, Registerer: registerer,
 	}, func(direction traffic.Direction, registerer prometheus.Registerer) *Receiver {
 		own := config
 		own.Direction = directions(0).With(direction)
 		receiver := NewReceiver(own, registerer)
+		receiver.amendments, receiver.isEvidenceReadOnly, hasWriter = shared, hasWriter, true
 		receiver.loadExporters()
 		return receiver
 	})

@@ -23,12 +23,13 @@ const (
 	unsampledExporter
 	unknownExporter
 	sharedSubAgent
+	changedSettings
 	lossCauseCount
 )
 
 var lossCauseNames = [lossCauseCount]string{
 	"lost_datagrams", "lost_samples", "sample_pool", "interface_counters", "offloaded_buffers", "unknown_interface",
-	"unknown_direction", "unobserved_direction", "silent_exporter", "no_samples", "unknown_exporter", "shared_sub_agent",
+	"unknown_direction", "unobserved_direction", "silent_exporter", "no_samples", "unknown_exporter", "shared_sub_agent", "changed_settings",
 }
 
 // lossRemedies continues the message of each cause that a declaration ends.
@@ -44,8 +45,6 @@ type epochLoss struct {
 	variance float64
 	// ambiguousPackets estimates the further segments that the buffers of a host with a configured MTU may have had.
 	ambiguousPackets, ambiguousVariance float64
-	// skippedDatagrams are in gaps of each exporter's sequence.
-	skippedDatagrams map[*exporter]uint64
 	// discardedDatagrams overflowed the socket or were undecodable. Gaps reveal most of them again.
 	discardedDatagrams uint64
 	sources            map[*source]*sourceEpoch
@@ -77,7 +76,7 @@ type sourceEpoch struct {
 func (r *Receiver) findLoss(epoch traffic.Epoch) *epochLoss {
 	if r.losses[epoch] == nil {
 		r.losses[epoch] = &epochLoss{
-			skippedDatagrams: map[*exporter]uint64{}, sources: map[*source]*sourceEpoch{}, shortfalls: map[*port]float64{},
+			sources: map[*source]*sourceEpoch{}, shortfalls: map[*port]float64{},
 			exclusions: map[exclusionKey]exclusion{}, lateStarts: map[*exporter]time.Time{},
 		}
 	}

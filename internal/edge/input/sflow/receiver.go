@@ -50,6 +50,11 @@ type Receiver struct {
 	entryCount int
 	// losses holds the epochs that are not finished.
 	losses map[traffic.Epoch]*epochLoss
+	// unfinishedEpoch follows the last finished one.
+	unfinishedEpoch traffic.Epoch
+	amendments      *telemetry.Amendments
+	// isEvidenceReadOnly is set in the second direction, which has the same storedEvidence as the first.
+	isEvidenceChanged, isEvidenceReadOnly bool
 
 	datagram datagram
 	metrics  metrics
@@ -65,6 +70,7 @@ func NewReceiver(config Config, registerer prometheus.Registerer) *Receiver {
 		isDirectionStated: isDirectionStated,
 		exportersByAgent:  map[agentID][]*exporter{},
 		losses:            map[traffic.Epoch]*epochLoss{},
+		amendments:        new(telemetry.Amendments),
 		metrics:           newMetrics(registerer),
 		createDirectory:   configfile.CreateDirectory,
 	}
@@ -109,7 +115,10 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 			e.conflict.observeReuse(g.sequence)
 		}
 		arrival = e.sequence.observe(g.sequence, digest)
-		e.uptime = g.uptime
+		if arrival.isFirst {
+			e.firstSequence, e.firstUptime = g.sequence, g.uptime
+		}
+		e.observeUptime(g.uptime, now)
 		if sender != e.sender {
 			e.sender, e.otherSender = sender, e.sender
 			r.isRosterChanged = true
@@ -138,7 +147,10 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	for i := range g.counterSamples {
 		reader.readCounterSample(&g.counterSamples[i])
 	}
-	e.activity.Observe(now, reader.selectedCount, reader.selectedPackets, !arrival.isFirst && arrival.skippedCount == 0)
+	isConsecutive := !arrival.isFirst && arrival.skippedCount == 0
+	e.hasCounterSample = e.hasCounterSample || len(g.counterSamples) > 0
+	e.heartbeat.Observe(now, len(g.counterSamples) > 0, isConsecutive)
+	e.activity.Observe(now, reader.selectedCount, reader.selectedPackets, isConsecutive)
 	return err
 }
 
@@ -189,18 +201,32 @@ func (r *Receiver) boundSamplePackets(sample *flowSample, settings ExporterConfi
 // recordArrival accounts for what a new datagram of e reveals about the time before it.
 func (r *Receiver) recordArrival(e *exporter, arrival arrival, epoch traffic.Epoch, now time.Time) {
 	e.metrics.receivedDatagrams.Inc()
-	loss := r.findLoss(epoch)
+	if e.isRescaled && traffic.EpochAt(e.activity.LastSeen) == epoch {
+		// The earlier samples of the epoch have counted by the former settings.
+		weight := e.computeWeight(time.Time{})
+		r.findLoss(epoch).addPackets(changedSettings, float64(max(e.activity.CountPackets(epoch), uint64(weight))), weight)
+	}
+	e.isRescaled = false
+	sequence := r.datagram.sequence
+	if arrival.isFirst {
+		e.gaps.Freeze()
+	}
 	if arrival.isLate {
 		e.metrics.lateDatagrams.Inc()
-		loss.skippedDatagrams[e] -= min(loss.skippedDatagrams[e], 1)
+		e.gaps.Fill(sequence, sequence+1)
 	}
 	if arrival.skippedCount > 0 {
 		e.metrics.skippedDatagrams.Add(float64(arrival.skippedCount))
 		e.skippedCount += uint64(arrival.skippedCount)
-		loss.skippedDatagrams[e] += uint64(arrival.skippedCount)
+		e.gaps.Add(telemetry.Gap{
+			Start: sequence - arrival.skippedCount, End: sequence, MissingCount: arrival.skippedCount, StartTime: e.sequenceTime, EndTime: now,
+		}, telemetry.MaxGapCount)
 	}
 	if arrival.isFirst {
 		e.restart()
+	}
+	if e.sequence.highest == sequence {
+		e.sequenceTime = now
 	}
 	if !arrival.isFirst && arrival.skippedCount == 0 {
 		return
@@ -209,20 +235,29 @@ func (r *Receiver) recordArrival(e *exporter, arrival arrival, epoch traffic.Epo
 	if r.IsVerbatim {
 		return
 	}
-	// The outage began after the previous datagram, so it can reach into an earlier epoch that is not finished.
-	s := e.activity.MeasureSilence()
-	weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout))
-	for earlier := epoch - 1; earlier > epoch-telemetry.RecentEpochCount && e.affectsEpoch(s, earlier.End()); earlier-- {
-		r.findLoss(earlier).addPackets(silentExporter, s.EstimatePackets(earlier.Start(), earlier.End()), weight)
-	}
 	// No gap measures the silence before a restart.
-	if arrival.isFirst && (e.isSilent || s.IsOverdue(now) || e.activity.FirstSeen.IsZero() && e.device.config.Address.IsSingleIP() && !e.mayBeSuccessor) {
-		loss.addPackets(silentExporter, s.EstimatePackets(epoch.Start(), now), weight)
-		if s.PacketRate == 0 {
-			loss.lateStarts[e] = now
+	if s := e.activity.MeasureSilence(); arrival.isFirst {
+		if !s.Start.IsZero() {
+			r.addInterruption(e, s, now)
+		} else if e.checkpoint.Next != sequence {
+			r.amendments.AmendSince(e.checkpoint.Time, r.config.SilenceTimeout, epoch)
+		}
+		if s.PacketRate == 0 && (e.isSilent || s.Start.IsZero() && e.device.config.Address.IsSingleIP() && !e.mayBeSuccessor) {
+			r.findLoss(epoch).lateStarts[e] = now
 		}
 	}
 	e.isSilent = false
+}
+
+// addInterruption accounts for s, a silence of e until end after which its numbers do not continue.
+func (r *Receiver) addInterruption(e *exporter, s telemetry.Silence, end time.Time) {
+	// An agent holds a sample for up to a second, and every bound allows for a few.
+	if end.Sub(s.Start) <= time.Second && s.EstimateSamples(end) <= telemetry.AllowedSampleCount {
+		return
+	}
+	epoch := traffic.EpochAt(end)
+	r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, epoch)
+	r.addSilenceLoss(r.findLoss(epoch), e, s, epoch, end)
 }
 
 // RecordOverflow accounts for the datagrams that the socket dropped during epoch.

@@ -47,7 +47,7 @@ func (r *Receiver) findExporter(digest uint64, sender netip.Addr, now time.Time)
 			bestMatch = fit
 		}
 	}
-	if best != nil && r.datagram.agent.address.IsValid() {
+	if best != nil && r.datagram.agent.address.IsValid() && (sender == best.sender || !r.config.isSenderIgnored(r.datagram.agent.address, sender)) {
 		return best, bestMatch, nil
 	}
 	switch err := r.checkAdmission(r.datagram.agent.address, sender, now); {
@@ -75,6 +75,9 @@ func (r *Receiver) checkAdmission(agent, sender netip.Addr, now time.Time) error
 	address := selectAddress(agent, sender)
 	if _, isListed := r.config.findExporter(address); !isListed {
 		return errUnknownExporter
+	}
+	if r.config.isSenderIgnored(agent, sender) {
+		return errUnknownSender
 	}
 	if !r.isAwaited(agent) && r.findDevice(agent, sender) == nil && slices.ContainsFunc(r.exporters, func(e *exporter) bool {
 		return e.selectAddress() == address && now.Sub(e.learnedTime) > r.config.SilenceTimeout
@@ -131,7 +134,11 @@ func (r *Receiver) loadExporters() {
 	if len(entries) > maxExporterCount {
 		err = fmt.Errorf("%s %w", path, errExporterLimit)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	evidence, evidenceErr := loadEvidence(r.config.DataDirectory)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = evidenceErr
+	}
+	if err != nil {
 		r.rosterError = fmt.Errorf("cannot read the expected exporters; repair the file, or delete it while every exporter is sending: %w", err)
 		return
 	}
@@ -148,6 +155,7 @@ func (r *Receiver) loadExporters() {
 			r.addExporter(entry).isSilent = true
 		}
 	}
+	r.applyEvidence(evidence)
 }
 
 func (e *exporter) buildEntry() rosterEntry {
@@ -173,13 +181,14 @@ func (r *Receiver) listEntries() []rosterEntry {
 
 // rosterWrite is the result of storing a snapshot of the exporters.
 type rosterWrite struct {
-	// Each of isRosterDue and isMarkerDue is set while its file has yet to be written.
-	isRosterDue, isMarkerDue bool
-	err                      error
+	// Each of these is set while its file has yet to be written.
+	isRosterDue, isMarkerDue, isEvidenceDue bool
+	err                                     error
 }
 
 // SaveState stores the exporters if they have changed. After an error, the next call tries again.
 func (r *Receiver) SaveState() error {
+	r.confirmExporters(r.unfinishedEpoch, r.unfinishedEpoch)
 	if r.runningWrite != nil {
 		_ = r.finishWrite(<-r.runningWrite) // The next write repeats it.
 	}
@@ -214,11 +223,16 @@ func (r *Receiver) SaveStateWithin(timeout time.Duration) (err error) {
 // startWrite sets r.runningWrite if the files are out of date, and reports whether it did.
 func (r *Receiver) startWrite() bool {
 	write := rosterWrite{isRosterDue: r.isRosterChanged, isMarkerDue: r.isRestored && !r.hasRestoredFile}
+	write.isEvidenceDue = r.rosterError == nil && !r.isEvidenceReadOnly && (r.isEvidenceChanged || r.amendments.IsChanged)
 	directory := r.config.DataDirectory
-	if directory == "" || !write.isRosterDue && !write.isMarkerDue {
+	if directory == "" || !write.isRosterDue && !write.isMarkerDue && !write.isEvidenceDue {
 		return false
 	}
 	entries, result := r.listEntries(), make(chan rosterWrite, 1)
+	var evidence storedEvidence
+	if write.isEvidenceDue {
+		evidence, r.isEvidenceChanged, r.amendments.IsChanged = r.snapshotEvidence(), false, false
+	}
 	r.isRosterChanged, r.hasRestoredFile, r.runningWrite = false, r.isRestored, result
 	go func() {
 		if write.err = r.createDirectory(directory); write.err == nil && write.isRosterDue {
@@ -229,6 +243,10 @@ func (r *Receiver) startWrite() bool {
 			write.err = configfile.WriteFile(filepath.Join(directory, restoredFileName), nil)
 			write.isMarkerDue = write.err != nil
 		}
+		if write.err == nil && write.isEvidenceDue {
+			write.err = evidence.save(directory)
+			write.isEvidenceDue = write.err != nil
+		}
 		result <- write
 	}()
 	return true
@@ -237,6 +255,7 @@ func (r *Receiver) startWrite() bool {
 func (r *Receiver) finishWrite(write rosterWrite) error {
 	r.isRosterChanged = r.isRosterChanged || write.isRosterDue
 	r.hasRestoredFile = r.hasRestoredFile && !write.isMarkerDue
+	r.isEvidenceChanged = r.isEvidenceChanged || write.isEvidenceDue
 	r.runningWrite = nil
 	return write.err
 }

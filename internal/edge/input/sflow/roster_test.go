@@ -83,8 +83,8 @@ func TestSuccessorReplacesStoppedExporter(t *testing.T) {
 	}{
 		"at once":             {15, "cccccccc"},
 		"at the end":          {19.9, "cdcccccc"},
-		"after an outage":     {35, "cdmdcccc"},
-		"after a long outage": {95, "cdmmmmmmmdcc"},
+		"after an outage":     {35, "cdmmcccc"},
+		"after a long outage": {95, "cdmmmmmmmmcc"},
 	} {
 		config := Config{DataDirectory: t.TempDir(), Ignore: []telemetry.AddressRange{parseRange(otherSender.String())}}
 		receiver := newTestReceiver(config)
@@ -104,7 +104,7 @@ func TestSecondDeviceBehindRelayReplacesNone(t *testing.T) {
 	config := Config{DataDirectory: t.TempDir()}
 	receiver := newTestReceiver(config)
 	totals := replayEpochs(receiver, 5, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 25)), sendFrom(testSender, 5e4, buildSteadySeries(testAgent, 1, 15, 51)))
-	assertEpochs(t, "overlap", totals, "ccddd", 20_000)
+	assertEpochs(t, "overlap", totals, "ccdmm", 20_000)
 	testkit.RequireNoError(t, receiver.SaveState())
 	restarted := newTestReceiver(config)
 	if restarted.loadExporters(); len(restarted.exporters) != 2 {
@@ -178,7 +178,7 @@ func TestUnknownSenderAltersNoCount(t *testing.T) {
 
 func TestOnlyOperatorForgetsDeadExporter(t *testing.T) {
 	const epochCount = 100
-	config := Config{DataDirectory: filepath.Join(t.TempDir(), "data")}
+	config := Config{DataDirectory: filepath.Join(t.TempDir(), "data"), Exporters: ListAllAgents(ExporterConfig{MaxPacketRate: 2000})}
 	healthy := buildSteadySeries(testAgent, 1, 0, epochCount*epochSeconds+1)
 	// runEdge stands for one process.
 	runEdge := func(name string, config Config, expected string, series ...[]timedDatagram) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -40,7 +41,7 @@ func (r *sampleReader) readFlowSample(sample *flowSample) error {
 	own, crossed := interfaceID(sample.source), sample.selectInterface(r.direction)
 	var progress sourceProgress
 	if r.isNewest {
-		progress = e.advanceSource(s, sample, statedRate)
+		progress = e.advanceSource(s, sample, statedRate, r.now)
 	}
 	isIncluded := d.isIncluded(own, crossed)
 	// What a source loses may be of any interface whose packets it sees.
@@ -110,6 +111,9 @@ func (r *sampleReader) addProgress(s *source, sample *flowSample, progress sourc
 	if count := progress.lostCount + progress.droppedCount; count > 0 {
 		r.exporter.metrics.droppedSamples.Add(float64(count))
 		r.loss.addSamples(lostSamples, float64(count), float64(d.computeWeight(sample.rate)))
+		if count > telemetry.AllowedSampleCount {
+			r.addEarlierLoss(progress.startTime, float64(count), float64(d.computeWeight(sample.rate)))
+		}
 	}
 	if p := d.ports[interfaceID(sample.source)]; p != nil {
 		d.explainPackets(p, float64(progress.skippedCount+progress.droppedCount)*float64(sample.rate))
@@ -117,6 +121,19 @@ func (r *sampleReader) addProgress(s *source, sample *flowSample, progress sourc
 	epoch := r.findSourceEpoch(s, sample)
 	epoch.pool.counted += progress.pool.counted
 	epoch.pool.explained += progress.pool.explained
+}
+
+// addEarlierLoss accounts for the earlier epochs since startTime, in any of which sampleCount samples may have been lost.
+func (r *sampleReader) addEarlierLoss(startTime time.Time, sampleCount, weight float64) {
+	epoch := r.recorder.Settings().Epoch
+	if startTime.IsZero() || !startTime.Before(epoch.Start()) {
+		return
+	}
+	if r.unfinishedEpoch < epoch {
+		epoch--
+		r.findLoss(epoch).addSamples(lostSamples, sampleCount, weight)
+	}
+	r.amendments.AmendSince(startTime, telemetry.MaxEvidenceDelay, epoch)
 }
 
 // skipOtherDirection notes a sample's packets as unobserved, unless another source counts them.

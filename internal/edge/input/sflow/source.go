@@ -12,6 +12,7 @@ type source struct {
 		sequence, pool, drops uint32
 		// skippedDatagrams is exporter.skippedCount at that sample.
 		skippedDatagrams uint64
+		arrival          time.Time
 	}
 	isStarted bool
 	// rate is that of the newest sample that passed the interface filter, and activeTime is its arrival.
@@ -34,12 +35,14 @@ type sourceProgress struct {
 	// skippedCount samples were numbered and have not arrived. No gap between datagrams explains lostCount of them.
 	skippedCount, lostCount uint64
 	droppedCount            uint64
+	// startTime is the arrival of that sample. It is zero if another source has shown the same drops, which are then the agent's.
+	startTime time.Time
 	// pool is zero if the sample does not continue the previous one.
 	pool tally
 }
 
 // advanceSource follows a sample of s, which states statedRate, in a datagram that is the exporter's newest.
-func (e *exporter) advanceSource(s *source, sample *flowSample, statedRate uint32) (progress sourceProgress) {
+func (e *exporter) advanceSource(s *source, sample *flowSample, statedRate uint32, now time.Time) (progress sourceProgress) {
 	if s.isStarted {
 		droppedCount, _ := measureIncrease(s.last.drops, sample.drops)
 		progress.droppedCount = uint64(droppedCount)
@@ -54,12 +57,16 @@ func (e *exporter) advanceSource(s *source, sample *flowSample, statedRate uint3
 			sampleCount := uint64(advance) + progress.droppedCount
 			progress.pool = tally{counted: float64(poolIncrease), explained: float64(sampleCount) * float64(max(statedRate, sample.rate))}
 		}
+		if progress.lostCount > 0 || sample.drops != e.lastSampleDrops {
+			progress.startTime = s.last.arrival
+		}
 	}
 	s.isStarted = true
 	s.last.sequence = sample.sequence
 	s.last.pool = sample.pool
 	s.last.drops = sample.drops
 	s.last.skippedDatagrams = e.skippedCount
-	e.lastSampleSequence = sample.sequence
+	s.last.arrival = now
+	e.lastSampleSequence, e.lastSampleDrops = sample.sequence, sample.drops
 	return progress
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -25,13 +26,13 @@ func (r *Receiver) findPredecessor(e *exporter) (predecessor *exporter) {
 }
 
 // replacePredecessors removes the exporters that have stopped before the end of epoch and have a successor.
-func (r *Receiver) replacePredecessors(loss *epochLoss, epoch traffic.Epoch, now time.Time) {
+func (r *Receiver) replacePredecessors(epoch traffic.Epoch, now time.Time) {
 	for _, e := range slices.Clone(r.exporters) {
 		if !e.mayBeSuccessor || !e.learnedTime.Before(epoch.End()) {
 			continue
 		}
 		predecessor := r.findPredecessor(e)
-		if predecessor != nil && !r.isStopped(predecessor, epoch.End(), now) {
+		if predecessor != nil && !r.isStopped(predecessor, epoch, now) {
 			continue
 		}
 		e.mayBeSuccessor = false
@@ -39,13 +40,16 @@ func (r *Receiver) replacePredecessors(loss *epochLoss, epoch traffic.Epoch, now
 		if predecessor == nil {
 			continue
 		}
-		// No gap measures the silence between the two.
-		if s := predecessor.activity.MeasureSilence(); e.learnedTime.After(epoch.Start()) && (predecessor.isSilent || s.IsOverdue(e.learnedTime)) {
-			if s.PacketRate == 0 {
-				loss.lateStarts[e] = e.learnedTime
-			}
-			loss.addPackets(silentExporter, s.EstimatePackets(epoch.Start(), e.learnedTime), predecessor.computeWeight(time.Time{}))
+		// If both its numbers and its uptime continue, only a delay on the path has made it look like another exporter.
+		s, skippedCount := predecessor.activity.MeasureSilence(), e.firstSequence-predecessor.sequence.highest-1
+		if elapsed := measureUptime(predecessor.uptime, e.firstUptime); int32(skippedCount) > 0 && elapsed > 0 && elapsed < telemetry.MaxEvidenceDelay {
+			e.gaps.Add(telemetry.Gap{MissingCount: skippedCount, StartTime: e.learnedTime, EndTime: e.learnedTime}, telemetry.MaxGapCount)
+			r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, epoch)
 		}
+		if r.addInterruption(predecessor, s, e.learnedTime); s.PacketRate == 0 && predecessor.isSilent {
+			r.findLoss(traffic.EpochAt(e.learnedTime)).lateStarts[e] = e.learnedTime
+		}
+		e.gaps = append(predecessor.gaps, e.gaps...)
 		r.replaceExporter(predecessor, e)
 	}
 }

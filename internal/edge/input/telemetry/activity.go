@@ -38,6 +38,8 @@ type epochActivity struct {
 	sampleCount int
 	// packetCount is the packets that the samples stand for.
 	packetCount uint64
+	// preceding is the silence that the epoch's first datagram has ended, or zero.
+	preceding Silence
 }
 
 // Observe adds a datagram. The gap before it counts only if it directly follows the last one in the sequence.
@@ -45,7 +47,9 @@ func (a *Activity) Observe(now time.Time, sampleCount int, packetCount uint64, i
 	epoch := traffic.EpochAt(now)
 	current := &a.epochs[uint64(epoch)%uint64(len(a.epochs))]
 	if traffic.EpochAt(current.LastSeen) != epoch {
-		*current = epochActivity{}
+		preceding := a.MeasureSilence()
+		preceding.end = now
+		*current = epochActivity{preceding: preceding}
 	}
 	if a.FirstSeen.IsZero() {
 		a.FirstSeen = now
@@ -66,7 +70,9 @@ func (a *Activity) CountPackets(epoch traffic.Epoch) uint64 {
 
 // Silence is the time since an exporter's last datagram, with its activity before that.
 type Silence struct {
-	Start      time.Time
+	Start time.Time
+	// end is the arrival of the next datagram, or zero.
+	end        time.Time
 	longestGap time.Duration
 	// sampleRate and PacketRate are per second.
 	sampleRate, PacketRate float64
@@ -87,6 +93,16 @@ func (a *Activity) MeasureSilence() Silence {
 	return result
 }
 
+// MeasureSilenceAt returns the Silence that spans the end of epoch, even if a later datagram has ended it.
+func (a *Activity) MeasureSilenceAt(epoch traffic.Epoch) Silence {
+	for index := range a.epochs {
+		if s := &a.epochs[index].preceding; !s.Start.IsZero() && s.Start.Before(epoch.End()) && !s.end.Before(epoch.End()) && !a.LastSeen.Before(s.end) {
+			return *s
+		}
+	}
+	return a.MeasureSilence()
+}
+
 // EstimateSamples returns the samples that the recent rate gives for the silence until end.
 func (s Silence) EstimateSamples(end time.Time) float64 {
 	return s.sampleRate * end.Sub(s.Start).Seconds()
@@ -94,11 +110,19 @@ func (s Silence) EstimateSamples(end time.Time) float64 {
 
 // EstimatePackets returns the packets that the recent rate gives for the part of the silence in [start, end).
 func (s Silence) EstimatePackets(start, end time.Time) float64 {
-	return s.PacketRate * max(min(end.Sub(s.Start), end.Sub(start)), 0).Seconds()
+	return s.PacketRate * s.MeasureOverlap(start, end).Seconds()
+}
+
+// MeasureOverlap returns the part of the silence in [start, end).
+func (s Silence) MeasureOverlap(start, end time.Time) time.Duration {
+	return max(min(end.Sub(s.Start), end.Sub(start)), 0)
 }
 
 // IsOverdue reports whether the exporter should have sent a datagram before now.
 func (s Silence) IsOverdue(now time.Time) bool {
+	if !s.end.IsZero() && s.end.Before(now) {
+		now = s.end
+	}
 	return now.Sub(s.Start) >= max(minOverdueSilence, GapFactor*s.longestGap) && s.EstimateSamples(now) >= minOverdueSamples
 }
 

@@ -93,3 +93,11 @@ func ValidateLists[D Declaration](exporters []D, ignored []AddressRange) error {
 	}
 	return nil
 }
+
+// CheckMaxPacketRate validates the key max_packet_rate.
+func CheckMaxPacketRate(packetsPerSecond float64) error {
+	if !(packetsPerSecond >= 0 && packetsPerSecond <= 1e12) {
+		return fmt.Errorf("max_packet_rate %g is outside [0, 1e12]", packetsPerSecond)
+	}
+	return nil
+}

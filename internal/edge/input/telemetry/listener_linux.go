@@ -49,8 +49,10 @@ type ListenerConfig struct {
 	MaxPacketBytes uint32
 	// CountsAllRecords replaces the probability of every epoch with 1.
 	CountsAllRecords bool
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	// Amendments is that of the Receivers.
+	Amendments *Amendments
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Listener is the meter.Input of one direction of a UDP socket. A datagram belongs to the
@@ -137,6 +139,13 @@ func (l *Listener[R]) RestoreReceivers(restore func(R) (traffic.Epoch, error)) (
 		return err
 	})
 	return firstEpoch, err
+}
+
+// ListAmendments implements edge.AmendingInput.
+func (l *Listener[R]) ListAmendments() traffic.EpochSpans {
+	l.Mutex.Lock()
+	defer l.Mutex.Unlock()
+	return l.config.Amendments.Spans
 }
 
 // Schedule implements meter.Input.
