@@ -80,7 +80,7 @@ func newExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return minCoverage.check(export.partialCount > 0, export.coveredSeconds/export.seconds, export.isLoadUnknown)
+		return minCoverage.check(export.partialCount > 0, export.coverage.ComputeCoveredShare(), export.isLoadUnknown)
 	})
 	command.MarkFlagsMutuallyExclusive("output", "format")
 	return command
@@ -92,7 +92,7 @@ type stepExport struct {
 	parameters url.Values
 	// The other fields sum the steps that have been written.
 	stepCount, partialCount int
-	seconds, coveredSeconds float64
+	coverage                stepexport.Coverage
 	isLoadUnknown           bool
 }
 
@@ -109,11 +109,11 @@ func (e *stepExport) writeSteps(output io.Writer, format stepexport.Format, prod
 				step.Start.Format(time.RFC3339), previousEnd.Format(time.RFC3339))
 		}
 		previousEnd = step.End
-		seconds := step.End.Sub(step.Start).Seconds()
 		if e.stepCount++; step.Partial {
 			e.partialCount++
 		}
-		e.seconds, e.coveredSeconds, e.isLoadUnknown = e.seconds+seconds, e.coveredSeconds+seconds*step.CoveredShare, e.isLoadUnknown || step.IsLoadUnknown
+		e.coverage.AddStep(step)
+		e.isLoadUnknown = e.isLoadUnknown || step.IsLoadUnknown
 		return writer.WriteStep(step)
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
@@ -19,6 +20,8 @@ type Backend interface {
 	Query(ctx context.Context, request query.Request) (*query.Answer, error)
 	// ChooseDefaultEpoch returns the epoch of a query that names no time. It needs no edge and no shard.
 	ChooseDefaultEpoch() traffic.Epoch
+	// FindOrigin returns the time before which the layer of ctx is known to have had no edge, for a read from start on.
+	FindOrigin(ctx context.Context, start time.Time) (time.Time, error)
 	// Series returns the counts of keys, or the total, over time.
 	Series(ctx context.Context, request SeriesRequest) (Series, error)
 	// Status reports what this node knows. It must return promptly without a quorum.

@@ -1032,7 +1032,7 @@ components:
         uncovered: {type: array, items: {$ref: "#/components/schemas/Period"}}
         rounded: {type: boolean, description: "History has kept only a random sample of the small keys. The bounds allow for it."}
         may_omit_keys: {type: boolean}
-        max_omitted_estimate: {type: number, description: "With `may_omit_keys`, the largest estimate that an unlisted key can have, if that is known."}
+        max_omitted_estimate: {type: number, description: "With `may_omit_keys`, the largest estimate that an unlisted key can have, if that is known. In a list that is shorter than `limit`, it is at least the upper bound of a key that sampling or rounding has dropped."}
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
         regions: {type: array, items: {$ref: "#/components/schemas/RegionAnswer"}}
     Database:
@@ -1125,6 +1125,7 @@ components:
         upper: {type: number}
         meets_target: {type: boolean}
         below_resolution: {type: boolean, description: Sampling or rounding alone can explain the estimate.}
+        no_covered_edge: {type: boolean, description: "The count is 0, and every edge that can have the key is missing. The numbers then say nothing."}
         unknown_key: {type: boolean}
     RegionAnswer:
       type: object
@@ -1187,6 +1188,7 @@ components:
         roster_unconfirmed: {type: boolean, description: "The scope may have joins or leaves that `expected_count` lacks, also on an unreachable shard."}
         load_unknown: {type: boolean, description: "`estimated_traffic_share` is a guess, or 0 because it cannot be estimated."}
         unknown_key: {type: boolean, description: "`key` is not in the customer map."}
+        no_covered_edge: {type: boolean, description: As in a result.}
         total: {type: number, description: "The traffic of the scope, without filters."}
         estimated_total: {type: number, description: "In a partial point, the traffic to which `estimated_traffic_share` refers."}
         results: {type: array, description: One for each of `keys`., items: {$ref: "#/components/schemas/Result"}}
@@ -1271,6 +1273,10 @@ components:
         expected_count: {type: integer}
         covered_count: {type: integer}
         covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
+        expected_edge_epochs: {type: integer}
+        covered_edge_epochs: {type: integer}
+        estimated_total: {type: number, description: "In a partial step, `total` and the estimated traffic of the missing edges."}
+        estimated_traffic_share: {type: number, description: "The counted share of that, or 0 if it is unknown."}
         max_omitted_estimate: {type: number, description: No key that is not listed has a larger estimate.}
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
     Unusual:
@@ -1336,6 +1342,7 @@ components:
         lower: {type: number}
         upper: {type: number}
         below_resolution: {type: boolean}
+        no_covered_edge: {type: boolean, description: No step has a covered edge that can have the key.}
         dropped: {type: boolean, description: "Among all customers: the map had dropped this one in some steps, whose traffic counted for others."}
         at: {$ref: "#/components/schemas/Time"}
     Suggestions:

@@ -101,9 +101,10 @@ type Point struct {
 	Lower    float64   `json:"lower"`
 	Upper    float64   `json:"upper"`
 	Partial  bool      `json:"partial"`
-	// IsBelowResolution and IsUnknown are as in query.Result.
+	// IsBelowResolution, IsUnknown and HasNoCoveredEdge are as in query.Result.
 	IsBelowResolution bool `json:"below_resolution,omitempty"`
 	IsUnknown         bool `json:"unknown_key,omitempty"`
+	HasNoCoveredEdge  bool `json:"no_covered_edge,omitempty"`
 	// ExpectedCount and CoveredCount count edge-epochs. The shares are as in query.Coverage,
 	// except that the share of traffic is 0 if it cannot be estimated, as with an unconfirmed roster.
 	ExpectedCount         int     `json:"expected_count"`
@@ -142,18 +143,12 @@ func (s *Series) FormatCoveredIDs() string {
 // ComputeCoveredShare is as in query.Answer. A point without a share of traffic counts as covering no edge-epoch.
 func (s *Series) ComputeCoveredShare() float64 {
 	var counted time.Duration
-	var expectedCount, coveredCount, estimatedTotal, missingTotal float64
+	var shares coverage.ShareSum
 	for _, point := range s.Points {
 		counted += point.End.Sub(point.Start)
-		expectedCount += float64(point.ExpectedCount)
-		if point.EstimatedTrafficShare > 0 {
-			coveredCount += float64(point.CoveredCount)
-		}
-		total := max(point.EstimatedTotal, point.Total)
-		estimatedTotal += total
-		missingTotal += total * (1 - point.EstimatedTrafficShare)
+		shares.AddStep(point.ExpectedCount, point.CoveredCount, max(point.EstimatedTotal, point.Total), point.EstimatedTrafficShare)
 	}
-	return min(coveredCount/max(expectedCount, 1), 1-missingTotal/max(estimatedTotal, 1)) * s.Uncovered.ComputeTimeShare(counted)
+	return shares.ComputeShare() * s.Uncovered.ComputeTimeShare(counted)
 }
 
 // ComputeCoveredSeconds is as in query.Answer, but takes only the share of edge-epochs, which every point has.
@@ -331,7 +326,7 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 	case keyCount == 0:
 		rows = []aggregate.Row{aggregate.BuildTotalRow(rows[0].Scope, answer.Total)}
 		bounds := rows[0].Scope.Bound(rows[0].Estimate)
-		result = query.Result{Estimate: math.Round(answer.Total), Lower: math.Round(bounds.Lower), Upper: math.Round(bounds.Upper)}
+		result = query.Result{Estimate: math.Round(answer.Total), Lower: math.Round(bounds.Lower), Upper: math.Round(bounds.Upper), HasNoCoveredEdge: result.HasNoCoveredEdge}
 	case keyCount > 1:
 		results = answer.Results
 	}
@@ -349,13 +344,7 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 	s.Source, s.RowTier, s.IsPulled = answer.Source, max(s.RowTier, answer.RowTier), answer.IsPulled
 	s.Measure, s.Timing = answer.Measure, answer.Timing
 	s.Partial = s.Partial || answer.Partial
-	trafficShare, estimatedTotal := coverage.EstimatedTrafficShare, 0.0
-	if answer.ComputeCoveredShare() == 0 {
-		trafficShare = 0
-	}
-	if answer.Partial {
-		estimatedTotal = math.Round(coverage.EstimatedTotal)
-	}
+	estimatedTotal, trafficShare := answer.EstimateTraffic()
 	s.Points = append(s.Points, Point{
 		Start:                 answer.Start,
 		End:                   answer.End,
@@ -371,6 +360,7 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 		IsLoadUnknown:         coverage.IsLoadUnknown || coverage.IsRosterUnconfirmed || len(coverage.UnmappedCustomers) > 0,
 		IsBelowResolution:     result.IsBelowResolution,
 		IsUnknown:             result.IsUnknown,
+		HasNoCoveredEdge:      result.HasNoCoveredEdge,
 		Total:                 answer.Total,
 		EstimatedTotal:        estimatedTotal,
 		Results:               results,

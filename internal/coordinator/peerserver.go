@@ -138,6 +138,10 @@ func (s peerServer) ListDatabases(ctx context.Context, message *emptypb.Empty) (
 	return peercall.ListDatabases.Serve(ctx, message, s.handlers.ListDatabases)
 }
 
+func (s peerServer) ListSeenInterfaces(ctx context.Context, message *peerpb.JSON) (*peerpb.JSON, error) {
+	return peercall.ListSeenInterfaces.Serve(ctx, message, s.handlers.ListSeenInterfaces)
+}
+
 func (s peerServer) ReadSummaryEpochs(ctx context.Context, message *peerpb.JSON) (*peerpb.JSON, error) {
 	return peercall.ReadSummaryEpochs.Serve(ctx, message, s.handlers.ReadSummaryEpochs)
 }

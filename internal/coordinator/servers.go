@@ -101,7 +101,7 @@ func (c pinningCredentials) ServerHandshake(connection net.Conn) (net.Conn, cred
 func (c *coordinator) newPeerServer() *grpc.Server {
 	server := grpc.NewServer(append(replica.ServerOptions(),
 		grpc.Creds(pinningCredentials{c.secrets.peerCredentials}), grpc.MaxRecvMsgSize(peer.MaxMessageBytes),
-		grpc.ChainUnaryInterceptor(peer.EncodeErrors, peer.ReceiveActor, c.member.AdmitCall), grpc.ChainStreamInterceptor(c.auditBackups),
+		grpc.ChainUnaryInterceptor(peer.EncodeErrors, peer.ReceiveActor, c.member.AdmitCall, c.guardReads), grpc.ChainStreamInterceptor(c.auditBackups),
 		grpc.UnknownServiceHandler(peer.RefuseUnknownService))...)
 	c.member.Node.Register(server, c.member.ReadClock)
 	peerpb.RegisterCoordinatorServer(server, peerServer{handlers: c.handlers})

@@ -12,7 +12,9 @@ import (
 type Flow struct {
 	Source, Destination netip.Addr
 	SrcPort, DstPort    uint16
-	Packets, Bytes      uint64
+	// Protocol, TCPFlags and TTL are encoded as in traffic.Sample, so 0 is the value none.
+	Protocol, TCPFlags, TTL uint16
+	Packets, Bytes          uint64
 	// Interface is the name of the link. If it is empty, the host does not observe that field.
 	Interface string
 }
@@ -23,6 +25,9 @@ func (f Flow) buildHeader() *packet.Header {
 		Destination: traffic.AddressFrom(f.Destination),
 		DstPort:     traffic.EncodePort(f.DstPort),
 		SrcPort:     traffic.EncodePort(f.SrcPort),
+		Protocol:    f.Protocol,
+		TCPFlags:    f.TCPFlags,
+		TTL:         f.TTL,
 	}
 }
 

@@ -85,6 +85,22 @@ func (g Grouping) SplitKey(key string) (group, fieldKey string, _ error) {
 	return strings.Join(values, FieldSeparator), strings.Join(fieldValues, FieldSeparator), nil
 }
 
+// SplitAttributes returns the value of each attribute in a key of g, without the escapes of EscapeName.
+func (g Grouping) SplitAttributes(key string) (map[string]string, error) {
+	group, _, err := g.SplitKey(key)
+	if err != nil {
+		return nil, err
+	}
+	attributes, values := g.ListAttributes(), map[string]string{}
+	for index, value := range strings.SplitN(group, FieldSeparator, len(attributes)) {
+		if isName := attributes[index] == RegionAttribute || attributes[index] == EdgeAttribute; isName && g.EscapeName(FieldSeparator) != FieldSeparator {
+			value = strings.ReplaceAll(value, "%2B", FieldSeparator)
+		}
+		values[attributes[index]] = value
+	}
+	return values, nil
+}
+
 // JoinKey is the inverse of SplitKey. dimension has the fields of g. Without any, fieldKey is ignored.
 func (g Grouping) JoinKey(group string, dimension Dimension, fieldKey string) string {
 	if dimension == 0 {
@@ -136,6 +152,15 @@ func (d NamedDimension) SplitKey(key string) (_ []string, err error) {
 		}
 	}
 	return d.Dimension.SplitKey(key)
+}
+
+// FindCustomer returns the customer's name in a key of d, or "" if d has no such field or key is invalid.
+func (d NamedDimension) FindCustomer(key string) string {
+	index := slices.Index(d.Fields(), Customer.Fields()[0])
+	if texts, err := d.SplitKey(key); index >= 0 && err == nil {
+		return texts[index]
+	}
+	return ""
 }
 
 // LabelFilter maps label names to the accepted values, which are joined by commas. The value none accepts what lacks the label.

@@ -4777,7 +4777,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2!.sketchmon.peer.v2.Amendment.SpanR\x05spans\x1a.\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end2\xd3(\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end2\xa2)\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -4839,7 +4839,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"ExportRows\x12\x1f.sketchmon.peer.v2.QueryRequest\x1a\x1e.sketchmon.peer.v2.ExportReply\"\x05\x88\xb5\x18\x88'\x12U\n" +
 	"\vDrawSamples\x12\x1e.sketchmon.peer.v2.DrawRequest\x1a\x1f.sketchmon.peer.v2.DrawResponse\"\x05\x88\xb5\x18\xd0\x0f\x12S\n" +
 	"\fForwardPulls\x12\x1c.sketchmon.peer.v2.PullCalls\x1a\x1e.sketchmon.peer.v2.PullReplies\"\x05\x88\xb5\x18\x88'\x12S\n" +
-	"\x10ReadUnknownHosts\x12\x19.sketchmon.peer.v2.Sender\x1a\x1d.sketchmon.peer.v2.QueryReply\"\x05\x88\xb5\x18\xac\x02\x12@\n" +
+	"\x10ReadUnknownHosts\x12\x19.sketchmon.peer.v2.Sender\x1a\x1d.sketchmon.peer.v2.QueryReply\"\x05\x88\xb5\x18\xac\x02\x12M\n" +
+	"\x12ListSeenInterfaces\x12\x17.sketchmon.peer.v2.JSON\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xe8\a\x12@\n" +
 	"\fWaitForEpoch\x12\x18.sketchmon.peer.v2.Epoch\x1a\x16.google.protobuf.Empty\x12N\n" +
 	"\rReadRevisions\x12\x1d.sketchmon.peer.v2.EpochRange\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xc8\x01\x12X\n" +
 	"\x13ReadMinuteRevisions\x12\x16.google.protobuf.Empty\x1a\".sketchmon.peer.v2.MinuteRevisions\"\x05\x88\xb5\x18\xf4\x03\x12L\n" +
@@ -5054,79 +5055,81 @@ var file_peerpb_peer_proto_depIdxs = []int32{
 	49,  // 100: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
 	47,  // 101: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
 	36,  // 102: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	53,  // 103: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	55,  // 104: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	83,  // 105: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
-	1,   // 106: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	43,  // 107: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,   // 108: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	55,  // 109: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	56,  // 110: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,   // 111: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	59,  // 112: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	59,  // 113: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	6,   // 114: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	83,  // 115: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,   // 116: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	22,  // 117: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	38,  // 118: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.CatalogConfirmation
-	41,  // 119: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	41,  // 120: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	7,   // 121: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	16,  // 122: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	7,   // 123: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	83,  // 124: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	20,  // 125: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	83,  // 126: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,   // 127: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,   // 128: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	83,  // 129: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	83,  // 130: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	83,  // 131: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	83,  // 132: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
-	83,  // 133: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
-	83,  // 134: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
-	65,  // 135: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
-	1,   // 136: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,   // 137: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,   // 138: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	83,  // 139: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
-	1,   // 140: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	83,  // 141: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	83,  // 142: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	23,  // 143: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
-	83,  // 144: sketchmon.peer.v2.Coordinator.CommitAmendment:output_type -> google.protobuf.Empty
-	1,   // 145: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	53,  // 146: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,   // 147: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	83,  // 148: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,   // 149: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	30,  // 150: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	83,  // 151: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	45,  // 152: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	84,  // 153: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,   // 154: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,   // 155: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,   // 156: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,   // 157: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	34,  // 158: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	35,  // 159: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	51,  // 160: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	52,  // 161: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
-	60,  // 162: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
-	50,  // 163: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	48,  // 164: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
-	51,  // 165: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	83,  // 166: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,   // 167: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	31,  // 168: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
-	1,   // 169: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	44,  // 170: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,   // 171: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,   // 172: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,   // 173: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	111, // [111:174] is the sub-list for method output_type
-	48,  // [48:111] is the sub-list for method input_type
+	1,   // 103: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:input_type -> sketchmon.peer.v2.JSON
+	53,  // 104: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	55,  // 105: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	83,  // 106: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
+	1,   // 107: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	43,  // 108: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,   // 109: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	55,  // 110: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	56,  // 111: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,   // 112: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	59,  // 113: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	59,  // 114: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	6,   // 115: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	83,  // 116: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,   // 117: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	22,  // 118: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	38,  // 119: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.CatalogConfirmation
+	41,  // 120: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	41,  // 121: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	7,   // 122: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	16,  // 123: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	7,   // 124: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	83,  // 125: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	20,  // 126: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	83,  // 127: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,   // 128: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,   // 129: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	83,  // 130: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	83,  // 131: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	83,  // 132: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	83,  // 133: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
+	83,  // 134: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
+	83,  // 135: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
+	65,  // 136: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
+	1,   // 137: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,   // 138: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,   // 139: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	83,  // 140: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
+	1,   // 141: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	83,  // 142: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	83,  // 143: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	23,  // 144: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
+	83,  // 145: sketchmon.peer.v2.Coordinator.CommitAmendment:output_type -> google.protobuf.Empty
+	1,   // 146: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	53,  // 147: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,   // 148: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	83,  // 149: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,   // 150: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	30,  // 151: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	83,  // 152: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	45,  // 153: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	84,  // 154: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,   // 155: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,   // 156: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,   // 157: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,   // 158: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	34,  // 159: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	35,  // 160: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	51,  // 161: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	52,  // 162: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
+	60,  // 163: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
+	50,  // 164: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	48,  // 165: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
+	51,  // 166: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	1,   // 167: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:output_type -> sketchmon.peer.v2.JSON
+	83,  // 168: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,   // 169: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	31,  // 170: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
+	1,   // 171: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	44,  // 172: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,   // 173: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,   // 174: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,   // 175: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	112, // [112:176] is the sub-list for method output_type
+	48,  // [48:112] is the sub-list for method input_type
 	48,  // [48:48] is the sub-list for extension type_name
 	47,  // [47:48] is the sub-list for extension extendee
 	0,   // [0:47] is the sub-list for field type_name

@@ -76,6 +76,7 @@ const (
 	Coordinator_DrawSamples_FullMethodName               = "/sketchmon.peer.v2.Coordinator/DrawSamples"
 	Coordinator_ForwardPulls_FullMethodName              = "/sketchmon.peer.v2.Coordinator/ForwardPulls"
 	Coordinator_ReadUnknownHosts_FullMethodName          = "/sketchmon.peer.v2.Coordinator/ReadUnknownHosts"
+	Coordinator_ListSeenInterfaces_FullMethodName        = "/sketchmon.peer.v2.Coordinator/ListSeenInterfaces"
 	Coordinator_WaitForEpoch_FullMethodName              = "/sketchmon.peer.v2.Coordinator/WaitForEpoch"
 	Coordinator_ReadRevisions_FullMethodName             = "/sketchmon.peer.v2.Coordinator/ReadRevisions"
 	Coordinator_ReadMinuteRevisions_FullMethodName       = "/sketchmon.peer.v2.Coordinator/ReadMinuteRevisions"
@@ -200,6 +201,9 @@ type CoordinatorClient interface {
 	ForwardPulls(ctx context.Context, in *PullCalls, opts ...grpc.CallOption) (*PullReplies, error)
 	// ReadUnknownHosts returns only the unknown hosts of a reply, for an answer that needs no counts from the shard.
 	ReadUnknownHosts(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*QueryReply, error)
+	// ListSeenInterfaces takes a peercall.InterfaceSearch, and returns the indexes of the selections on whose interfaces an edge of
+	// the shard has counted traffic. Release 069217c1 lacks it.
+	ListSeenInterfaces(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error)
 	// WaitForEpoch returns once the member that is called leads, and has merged the summaries that the epoch waits for.
 	WaitForEpoch(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ReadRevisions returns the map[traffic.Epoch]uint64 of the epochs that have a summary.
@@ -776,6 +780,16 @@ func (c *coordinatorClient) ReadUnknownHosts(ctx context.Context, in *Sender, op
 	return out, nil
 }
 
+func (c *coordinatorClient) ListSeenInterfaces(ctx context.Context, in *JSON, opts ...grpc.CallOption) (*JSON, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JSON)
+	err := c.cc.Invoke(ctx, Coordinator_ListSeenInterfaces_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) WaitForEpoch(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -970,6 +984,9 @@ type CoordinatorServer interface {
 	ForwardPulls(context.Context, *PullCalls) (*PullReplies, error)
 	// ReadUnknownHosts returns only the unknown hosts of a reply, for an answer that needs no counts from the shard.
 	ReadUnknownHosts(context.Context, *Sender) (*QueryReply, error)
+	// ListSeenInterfaces takes a peercall.InterfaceSearch, and returns the indexes of the selections on whose interfaces an edge of
+	// the shard has counted traffic. Release 069217c1 lacks it.
+	ListSeenInterfaces(context.Context, *JSON) (*JSON, error)
 	// WaitForEpoch returns once the member that is called leads, and has merged the summaries that the epoch waits for.
 	WaitForEpoch(context.Context, *Epoch) (*emptypb.Empty, error)
 	// ReadRevisions returns the map[traffic.Epoch]uint64 of the epochs that have a summary.
@@ -1160,6 +1177,9 @@ func (UnimplementedCoordinatorServer) ForwardPulls(context.Context, *PullCalls) 
 }
 func (UnimplementedCoordinatorServer) ReadUnknownHosts(context.Context, *Sender) (*QueryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadUnknownHosts not implemented")
+}
+func (UnimplementedCoordinatorServer) ListSeenInterfaces(context.Context, *JSON) (*JSON, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSeenInterfaces not implemented")
 }
 func (UnimplementedCoordinatorServer) WaitForEpoch(context.Context, *Epoch) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForEpoch not implemented")
@@ -2196,6 +2216,24 @@ func _Coordinator_ReadUnknownHosts_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ListSeenInterfaces_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JSON)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ListSeenInterfaces(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ListSeenInterfaces_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ListSeenInterfaces(ctx, req.(*JSON))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_WaitForEpoch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Epoch)
 	if err := dec(in); err != nil {
@@ -2566,6 +2604,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadUnknownHosts",
 			Handler:    _Coordinator_ReadUnknownHosts_Handler,
+		},
+		{
+			MethodName: "ListSeenInterfaces",
+			Handler:    _Coordinator_ListSeenInterfaces_Handler,
 		},
 		{
 			MethodName: "WaitForEpoch",

@@ -678,8 +678,10 @@ type ShardReply struct {
 	// Release 94e35a2e sends none.
 	PacketTotal float64 `protobuf:"fixed64,142,opt,name=packet_total,json=packetTotal,proto3" json:"packet_total,omitempty"`
 	// These are query.Omission.
-	OmittedKey       float64     `protobuf:"fixed64,143,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
-	OmittedSum       float64     `protobuf:"fixed64,144,opt,name=omitted_sum,json=omittedSum,proto3" json:"omitted_sum,omitempty"`
+	OmittedKey float64 `protobuf:"fixed64,143,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
+	OmittedSum float64 `protobuf:"fixed64,144,opt,name=omitted_sum,json=omittedSum,proto3" json:"omitted_sum,omitempty"`
+	// Release 069217c1 sends none.
+	AbsentWeight     float64     `protobuf:"fixed64,145,opt,name=absent_weight,json=absentWeight,proto3" json:"absent_weight,omitempty"`
 	UnlistedMissing  []*GapCount `protobuf:"bytes,170,rep,name=unlisted_missing,json=unlistedMissing,proto3" json:"unlisted_missing,omitempty"`
 	UnlistedDegraded []*GapCount `protobuf:"bytes,171,rep,name=unlisted_degraded,json=unlistedDegraded,proto3" json:"unlisted_degraded,omitempty"`
 	// With is_dense, these divide the sole row among its keys.
@@ -925,6 +927,13 @@ func (x *ShardReply) GetOmittedKey() float64 {
 func (x *ShardReply) GetOmittedSum() float64 {
 	if x != nil {
 		return x.OmittedSum
+	}
+	return 0
+}
+
+func (x *ShardReply) GetAbsentWeight() float64 {
+	if x != nil {
+		return x.AbsentWeight
 	}
 	return 0
 }
@@ -1575,7 +1584,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\x98\r\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xbe\r\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
 	"\ris_mismatched\x18\x01 \x01(\bR\fisMismatched\x12\x1d\n" +
@@ -1618,7 +1627,8 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vomitted_key\x18\x8f\x01 \x01(\x01R\n" +
 	"omittedKey\x12 \n" +
 	"\vomitted_sum\x18\x90\x01 \x01(\x01R\n" +
-	"omittedSum\x12H\n" +
+	"omittedSum\x12$\n" +
+	"\rabsent_weight\x18\x91\x01 \x01(\x01R\fabsentWeight\x12H\n" +
 	"\x10unlisted_missing\x18\xaa\x01 \x03(\v2\x1c.sketchmon.query.v1.GapCountR\x0funlistedMissing\x12J\n" +
 	"\x11unlisted_degraded\x18\xab\x01 \x03(\v2\x1c.sketchmon.query.v1.GapCountR\x10unlistedDegraded\x12\"\n" +
 	"\fdense_values\x18\xb4\x01 \x03(\x01R\vdenseValues\x12(\n" +

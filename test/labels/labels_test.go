@@ -252,7 +252,7 @@ func (f *fleet) checkExport() {
 		Interface string `parquet:"interface"`
 	}
 	for text, expected := range map[string]string{
-		"label=provider=lumen": "ams-1+eth0 fra-1+eth0 fra-2+eth1", "region=ams,sin&interface=eth1,eth7": "ams-1+eth1 sin-1+eth1",
+		"label=provider=lumen": "ams-1+eth0 fra-1+eth0 fra-2+eth1", "region=ams,sin&interface=eth1,none": "ams-1+eth1 sin-1+eth1",
 	} {
 		var file bytes.Buffer
 		testkit.RequireNoError(f.t, f.Admin().ExportSamples(f.t.Context(), must(url.ParseQuery(text+"&start=20m&end=17m")), &file))

@@ -81,7 +81,7 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 		rows = append(rows, append(row, formatShare(result, answer, filteredTotal), humanize.Commaf(result.Estimate), note))
 	}
 	for index, result := range answer.Results {
-		note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(result.IsBelowResolution, noiseNote),
+		note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(result.HasNoCoveredEdge, "unknown: no covered edge"), chooseText(result.IsBelowResolution, noiseNote),
 			chooseText(answer.Target != nil && !result.MeetsTarget, "misses target"))
 		addResult(result, scope, query.FormatNamedKey(result.Key, result.Name), answer.Partial, answer.Coverage.CoveredCount, answer.Coverage.ExpectedCount, note)
 		for _, region := range answer.Regions {
@@ -99,7 +99,7 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 		d.addLine("This list may omit keys of up to %s %s.", humanize.Commaf(answer.MaxOmittedEstimate), answer.Measure)
 	case answer.MaxOmittedEstimate > 0:
 		d.addLine("")
-		d.addLine("Many keys are about equal%s, or the counts changed during the query, so this list may omit some of up to %s %s.",
+		d.addLine("Small keys are lost to sampling or rounding, many keys are about equal%s, or the counts changed during the query, so this list may omit some of up to %s %s.",
 			chooseText(len(answer.Databases) > 0, ", or a prefix spans several systems or countries"), humanize.Commaf(answer.MaxOmittedEstimate), answer.Measure)
 	case answer.MayOmitKeys:
 		d.addLine("")

@@ -152,11 +152,7 @@ func boundUncounted(answer *query.Answer, key string) float64 {
 
 // findCustomer returns the customer to which key, or else a filter of answer, confines a count, or "".
 func findCustomer(answer *query.Answer, key string) string {
-	index := slices.IndexFunc(answer.Dimension.Fields(), func(field *traffic.Field) bool { return field.ID == traffic.Customer })
-	if texts, err := answer.Dimension.SplitKey(key); index >= 0 && err == nil {
-		return texts[index]
-	}
-	return answer.Filters[traffic.Customer]
+	return cmp.Or(answer.Dimension.FindCustomer(key), answer.Filters[traffic.Customer])
 }
 
 func describePeriod(answer *query.Answer) ComparedPeriod {

@@ -3,11 +3,12 @@ package report
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -15,12 +16,15 @@ import (
 // ExportRequest selects the time and scope of an export.
 type ExportRequest struct {
 	query.Request
-	// IsStartExact and IsEndExact forbid counting any traffic before Start, and from End on.
+	// IsStartExact and Request.IsEndExact forbid counting any traffic before Start, and from End on.
 	// So two exports that meet at a stated time never count the same packet.
-	IsStartExact, IsEndExact bool
+	IsStartExact bool
 	// OmitsZeros leaves out the customers whose estimate is 0.
 	OmitsZeros bool
 }
+
+// ErrWidened accompanies query.ErrNotFound in the error of CheckTimes.
+var ErrWidened = errors.New("the range was widened")
 
 // CheckTimes returns an error if answer was widened past an exact time of r.
 func (r ExportRequest) CheckTimes(answer *query.Answer) error {
@@ -34,7 +38,7 @@ func (r ExportRequest) CheckTimes(answer *query.Answer) error {
 	if r.Region != "" {
 		remedy = ", or a midnight of the contract's billing_time_zone"
 	}
-	return fmt.Errorf("%w: %s %s is within a period that history stores only whole, so the export would overlap an adjacent one; use %s%s",
+	return errortype.Errorf(ErrWidened, "%w: %s %s is within a period that history stores only whole, so the export would overlap an adjacent one; use %s%s",
 		query.ErrNotFound, name, stated.Format(time.RFC3339Nano), nearest.In(stated.Location()).Format(time.RFC3339), remedy)
 }
 
@@ -88,12 +92,18 @@ func exportKeys(ctx context.Context, backend api.Backend, export ExportRequest) 
 		for index, result := range exported.Results {
 			request.Keys[index] = result.Key
 		}
+		request.IsEndExact = false // The delayed counts follow the end.
 		if err := boundWireTime(ctx, backend, request, &exported); err != nil {
 			return nil, err
 		}
 	}
 	if export.OmitsZeros {
-		exported.Results = slices.Clone(slices.DeleteFunc(exported.Results, func(result query.Result) bool { return result.Estimate == 0 }))
+		exported.Results = slices.Clone(slices.DeleteFunc(exported.Results, func(result query.Result) bool {
+			if result.IsBelowResolution && result.Estimate == 0 { // Sampling or rounding may have dropped the customer.
+				exported.MaxOmittedEstimate = max(exported.MaxOmittedEstimate, result.Upper)
+			}
+			return result.Estimate == 0
+		}))
 	}
 	return &exported, nil
 }

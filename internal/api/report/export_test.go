@@ -46,7 +46,7 @@ func TestExportIsCutAtItsStatedTimesOrRefused(t *testing.T) {
 		{hour.Add(-time.Hour), midnight, true, "end 2026-12-01T00:00:00+05:30 is within a period"},
 	} {
 		_, err := report.ExportCustomers(t.Context(), hourlyBackend{}, report.ExportRequest{
-			Request: query.Request{Region: "bom", Start: test.start, End: test.end}, IsStartExact: test.isExact, IsEndExact: test.isExact,
+			Request: query.Request{Region: "bom", Start: test.start, End: test.end, IsEndExact: test.isExact}, IsStartExact: test.isExact,
 		})
 		if (err == nil) != (test.expected == "") || err != nil && (!errors.Is(err, query.ErrNotFound) || !strings.Contains(err.Error(), test.expected)) {
 			t.Errorf("%+v returned %v", test, err)

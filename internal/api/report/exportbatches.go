@@ -71,6 +71,7 @@ func joinBatches(ctx context.Context, backend api.Backend, export ExportRequest,
 		}
 		joined.Results = append(joined.Results, slices.DeleteFunc(answer.Results, func(result query.Result) bool { return result.Key == traffic.NoneName })...)
 		joined.Coverage.UnmappedCustomers = slices.Concat(joined.Coverage.UnmappedCustomers, answer.Coverage.UnmappedCustomers)
+		joined.MaxOmittedEstimate = max(joined.MaxOmittedEstimate, answer.MaxOmittedEstimate)
 		joined.Partial, joined.IsRounded = joined.Partial || answer.Partial, joined.IsRounded || answer.IsRounded
 	}
 	slices.Sort(joined.Coverage.UnmappedCustomers)

@@ -71,6 +71,8 @@ type PercentileResult struct {
 	IsBelowResolution bool `json:"below_resolution,omitempty"`
 	// IsDropped is set among all customers for one that the map had dropped in some steps. Its traffic then counted for others.
 	IsDropped bool `json:"dropped,omitempty"`
+	// HasNoCoveredEdge is set if every sample has it, as in query.Result.
+	HasNoCoveredEdge bool `json:"no_covered_edge,omitempty"`
 	// At is the start of the sample at the rank. It is zero if that sample has expired or has no edge.
 	At time.Time `json:"at,omitzero"`
 }
@@ -96,6 +98,9 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 	}
 	for keyIndex := range steps.points[0].Rows {
 		result := rankSamples(steps.points, keyIndex, steps.isGap, steps.rank)
+		result.HasNoCoveredEdge = !slices.ContainsFunc(steps.points, func(point api.Point) bool {
+			return point.Results == nil && !point.HasNoCoveredEdge || point.Results != nil && !point.Results[keyIndex].HasNoCoveredEdge
+		})
 		if len(request.Keys) > 0 {
 			result.Key, result.Name = request.Keys[keyIndex], steps.names[request.NormalizeKey(request.Keys[keyIndex])]
 		}
@@ -195,15 +200,15 @@ func readPercentileSteps(ctx context.Context, backend api.Backend, request query
 	return &percentileSteps{answer, points, series.Names, isGap, rank}, nil
 }
 
-// CheckCustomers refuses a key of request that names an unknown customer.
+// CheckCustomers refuses a key of request that names an unknown customer, for a report whose rows do not mark one.
 func CheckCustomers(ctx context.Context, backend api.Backend, request query.Request) error {
-	if request.NameDimension() != (traffic.NamedDimension{Dimension: traffic.Customer}) {
+	if !request.Dimension.HasCustomer() || len(request.Keys) == 0 {
 		return nil
 	}
 	names, err := backend.ListCustomers(ctx)
 	for _, key := range request.Keys {
-		if err == nil && key != traffic.NoneName && !slices.Contains(names, key) {
-			return query.NewBadRequest("customer %q is not in the customer map", key)
+		if name := request.NameDimension().FindCustomer(key); err == nil && name != "" && name != traffic.NoneName && !slices.Contains(names, name) {
+			return query.NewBadRequest("customer %q is not in the customer map", name)
 		}
 	}
 	return err

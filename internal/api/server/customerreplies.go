@@ -81,7 +81,7 @@ func restrictPercentiles(_ context.Context, p *report.Percentiles) *report.Perce
 		Partial: p.Partial, DoesUpperAllowForGaps: p.DoesUpperAllowForGaps, CoveredShare: restrictShare(p.Partial), Uncovered: p.Uncovered,
 	}
 	for _, r := range p.Results {
-		restricted.Results = append(restricted.Results, report.PercentileResult{Key: r.Key, Name: r.Name, Bounded: r.Bounded, IsBelowResolution: r.IsBelowResolution, At: r.At})
+		restricted.Results = append(restricted.Results, report.PercentileResult{Key: r.Key, Name: r.Name, Bounded: r.Bounded, IsBelowResolution: r.IsBelowResolution, HasNoCoveredEdge: r.HasNoCoveredEdge, At: r.At})
 	}
 	return restricted
 }

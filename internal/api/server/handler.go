@@ -3,6 +3,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net/http"
@@ -177,6 +178,10 @@ func (s *server) handleRoute(route route, customerEndpoint endpoint) http.Handle
 		})
 		if err == nil {
 			return
+		}
+		// A stream that a panic has cut short must not end as if it were whole.
+		if errors.Is(err, errortype.ErrPanicked) && w.Header().Get("Content-Type") != "" {
+			panic(http.ErrAbortHandler)
 		}
 		problem := errortype.ConvertError(err)
 		if problem.Status == http.StatusInternalServerError {

@@ -31,7 +31,7 @@ func TestPanicFailsOnlyItsRequest(t *testing.T) {
 	caller := apitest.NewCaller(t, apitest.Serve(t, server.Options{Backend: panickingBackend{apitest.NewBackend(t)}, AnonymousReads: true}).URL, "")
 	targets := []string{
 		"/top?dimension=dst_port", "/count?dimension=dst_port&key=443", "/series?dimension=dst_port&key=443&start=1m",
-		"/changes?dimension=dst_port&start=20s", "/verdict",
+		"/changes?dimension=dst_port&start=20s", "/verdict", "/export/steps?dimension=dst_port&start=40s&step=10s",
 	}
 	// A slot or a lock that a panic has left taken would fail a later round.
 	const roundCount = 6

@@ -37,6 +37,7 @@ func (s *server) getAnswer(ctx context.Context, _ *http.Request, parameters url.
 		ctx, cancel = context.WithTimeout(ctx, api.ReadTimeout)
 		defer cancel()
 	}
+	request.BoundsAbsentKeys = true
 	answer, err := s.queryNarrowerSource(ctx, request)
 	return s.compareWithRows(ctx, request, answer, err)
 }

@@ -148,7 +148,8 @@ func (s *server) exportCustomerCounts(ctx context.Context, parameters url.Values
 		return err
 	}
 	defer release()
-	answer, err := report.ExportCustomers(ctx, s.Backend, report.ExportRequest{Request: request, IsStartExact: isExactTime(parameters, "start"), IsEndExact: isExactTime(parameters, "end")})
+	request.IsEndExact = isExactTime(parameters, "end")
+	answer, err := report.ExportCustomers(ctx, s.Backend, report.ExportRequest{Request: request, IsStartExact: isExactTime(parameters, "start")})
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/report"
+	"github.com/rivermark/sketchmon/internal/parallel"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -47,18 +48,26 @@ func (r *Request) resolveTimes(ctx context.Context, backend api.Backend) error {
 	if err := r.checkStart(); err != nil {
 		return err
 	}
-	status, err := backend.Status(ctx, api.StatusOptions{OmitShards: true, OmitAllocation: true})
-	if err != nil || len(status.Dimensions) == 0 {
-		return cmp.Or(err, fmt.Errorf("%w: this coordinator has no catalog", query.ErrUnavailable))
+	origin, err := backend.FindOrigin(ctx, r.Start)
+	if err == nil && !origin.Before(r.End) {
+		err = fmt.Errorf("%w: no edge was enrolled before %s", query.ErrNotFound, r.End.Format(time.RFC3339))
 	}
-	// A step before the cluster's first edge is refused like an expired one. The whole range tells them apart.
-	dimension := status.Dimensions[0]
-	whole, err := backend.Query(ctx, query.Request{Start: r.Start, End: r.End, Dimension: dimension, Keys: []string{query.FormatNoneKey(dimension)}, OmitMissing: true})
-	if err == nil && len(whole.Uncovered) > 0 && whole.Uncovered[0].Reason == query.PeriodNotEnrolled {
-		first, _ := r.Length.findStep(whole.Uncovered[0].End, r.Zone)
+	// The steps before the first edge are omitted.
+	if first, _ := r.Length.findStep(origin, r.Zone); err == nil {
 		r.Start = slices.MaxFunc([]time.Time{r.Start, first}, time.Time.Compare)
 	}
-	return cmp.Or(err, r.checkStart())
+	return err
+}
+
+// selectStep returns the request of the step that holds instant, within the export.
+func (r *Request) selectStep(instant time.Time) report.ExportRequest {
+	step := r.ExportRequest
+	// Only an export of one step can be widened without an overlap.
+	if start, end := r.Length.findStep(instant, r.Zone); r.Length != (Length{}) {
+		step.Start, step.End = slices.MaxFunc([]time.Time{start, r.Start}, time.Time.Compare), slices.MinFunc([]time.Time{end, r.End}, time.Time.Compare)
+		step.IsStartExact, step.IsEndExact = true, true
+	}
+	return step
 }
 
 func (r *Request) checkStart() error {
@@ -74,9 +83,16 @@ type countedStep struct {
 	err  error
 }
 
+// isExpired reports whether the source has nothing of the step.
+func (c countedStep) isExpired() bool {
+	return c.step != nil && errors.Is(c.err, query.ErrNotFound) && !errors.Is(c.err, query.ErrEmptyScope)
+}
+
 // CountSteps calls write with each step, in ascending order, and holds only a few at a time. Unless request.IsResumed,
-// it omits the first steps while the scope has no edge, and fails if the scope has none in any.
+// it omits the first steps while the scope has no edge, and fails if the scope has none in any, or if all have expired.
 func CountSteps(ctx context.Context, backend api.Backend, request Request, write func(*Step) error) error {
+	var counters parallel.WaitGroup
+	defer counters.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeContext, cancelTimes := context.WithTimeout(ctx, api.HistoryTimeout)
@@ -92,19 +108,27 @@ func CountSteps(ctx context.Context, backend api.Backend, request Request, write
 	var omissionErr error
 	for start, hasStarted := request.Start, request.IsResumed; start.Before(request.End) || len(pending) > 0; pending = pending[1:] {
 		for start.Before(request.End) && len(pending) < cmp.Or(request.Concurrency, ConcurrentStepCount) {
-			step := request.ExportRequest
-			if _, end := request.Length.findStep(start, request.Zone); request.Length != (Length{}) {
-				// Only an export of one step can be widened without an overlap.
-				step.End, step.IsStartExact, step.IsEndExact = slices.MinFunc([]time.Time{end, request.End}, time.Time.Compare), true, true
-			}
-			step.Start, start = start, step.End
+			step := request.selectStep(start)
+			start = step.End
 			result := make(chan countedStep, 1)
 			pending = append(pending, result)
-			go func() { result <- countStep(ctx, backend, step, request.End) }()
+			counters.Go(func() {
+				defer close(result)
+				result <- countStep(ctx, backend, step, request.End)
+			})
 		}
-		counted := <-pending[0]
+		counted := <-pending[0] // It is empty after a panic, which counters repeats.
 		if counted.step == nil {
 			return counted.err
+		}
+		if !hasStarted && counted.isExpired() {
+			last := counted
+			if !last.step.IsLast() {
+				last = countStep(ctx, backend, request.selectStep(request.End.Add(-time.Nanosecond)), request.End)
+			}
+			if last.isExpired() {
+				return last.err
+			}
 		}
 		if omissionErr = nil; !hasStarted && errors.Is(counted.err, query.ErrEmptyScope) {
 			omissionErr = counted.err
@@ -126,7 +150,7 @@ func countStep(ctx context.Context, backend api.Backend, request report.ExportRe
 		Dimension: request.NameDimension(), Direction: request.Direction, Measure: request.Measure, Results: []query.Result{},
 	}
 	count := request
-	count.OmitMissing, count.IsStartExact, count.IsEndExact = true, false, false
+	count.OmitMissing, count.BoundsAbsentKeys = true, true
 	listsCustomers := step.Dimension == traffic.NamedDimension{Dimension: traffic.Customer} && len(count.Keys)+len(count.Filters)+count.Limit == 0
 	var answer *query.Answer
 	var err error
@@ -137,9 +161,13 @@ func countStep(ctx context.Context, backend api.Backend, request report.ExportRe
 		if len(count.Keys) == 0 {
 			count.Limit = cmp.Or(count.Limit, query.MaxLimit)
 		}
-		answer, err = backend.Query(ctx, count.Request)
+		if answer, err = backend.Query(ctx, count.Request); err == nil {
+			err = count.CheckTimes(answer)
+		}
 	}
 	switch {
+	case errors.Is(err, report.ErrWidened):
+		return countedStep{err: fmt.Errorf("%w, or a longer step", err)}
 	case errors.Is(err, query.ErrEmptyScope):
 		step.Uncovered, step.CoveredShare = step.Uncovered.Append(step.Start, step.End, query.PeriodNotEnrolled), 1
 		return countedStep{step, err}
@@ -149,18 +177,18 @@ func countStep(ctx context.Context, backend api.Backend, request report.ExportRe
 	case err != nil:
 		return countedStep{err: err}
 	}
-	if err := request.CheckTimes(answer); err != nil {
-		return countedStep{err: fmt.Errorf("%w, or a longer step", err)}
-	}
 	step.Start, step.End = slices.MinFunc([]time.Time{step.Start, answer.Start}, time.Time.Compare), slices.MaxFunc([]time.Time{step.End, answer.End}, time.Time.Compare)
 	step.Source, step.Total, step.Partial, step.Uncovered, step.CoveredShare = answer.Source, answer.Total, answer.Partial, answer.Uncovered, answer.ComputeCoveredShare()
 	step.Timing = answer.Timing
 	coverage := &answer.Coverage
 	step.IsLoadUnknown, step.ExpectedCount, step.CoveredCount, step.CoveredIDs = coverage.IsLoadUnknown, coverage.ExpectedCount, coverage.CoveredCount, coverage.CoveredIDs
+	step.ExpectedEdgeEpochCount, step.CoveredEdgeEpochCount = coverage.ExpectedEdgeEpochCount, coverage.CoveredEdgeEpochCount
+	step.EstimatedTotal, step.EstimatedTrafficShare = answer.EstimateTraffic()
 	// Without a covered edge, a count of 0 says nothing.
 	if coverage.CoveredEdgeEpochCount > 0 {
 		step.Results, step.MaxOmittedEstimate = append(step.Results, answer.Results...), answer.MaxOmittedEstimate
 	}
+	step.Results = slices.DeleteFunc(step.Results, func(result query.Result) bool { return result.HasNoCoveredEdge })
 	if !listsCustomers && len(count.Keys) == 0 && len(step.Results) == count.Limit {
 		step.MaxOmittedEstimate = max(step.MaxOmittedEstimate, step.Results[count.Limit-1].Estimate)
 	}

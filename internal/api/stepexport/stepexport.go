@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -31,6 +32,11 @@ type Step struct {
 	ExpectedCount int     `json:"expected_count"`
 	CoveredCount  int     `json:"covered_count"`
 	CoveredIDs    string  `json:"covered_ids"`
+	// These are as in api.Point, whose counts are of edge-epochs. Coverage sums them.
+	ExpectedEdgeEpochCount int     `json:"expected_edge_epochs,omitempty"`
+	CoveredEdgeEpochCount  int     `json:"covered_edge_epochs,omitempty"`
+	EstimatedTotal         float64 `json:"estimated_total,omitempty"`
+	EstimatedTrafficShare  float64 `json:"estimated_traffic_share,omitempty"`
 	// MaxOmittedEstimate is at least the estimate of any key without a result.
 	MaxOmittedEstimate float64        `json:"max_omitted_estimate,omitempty"`
 	Results            []query.Result `json:"results"`
@@ -38,6 +44,39 @@ type Step struct {
 
 // IsLast reports whether s ends its export.
 func (s *Step) IsLast() bool { return !s.End.Before(s.ExportEnd) }
+
+// Coverage sums the steps of an export. The zero value has none.
+type Coverage struct {
+	shares    coverage.ShareSum
+	counted   time.Duration
+	uncovered query.Periods
+	// isShareUnknown is set by a partial step without its edge-epochs, such as one for a customer's token.
+	isShareUnknown bool
+	isPartial      bool
+}
+
+// AddStep adds the next step.
+func (c *Coverage) AddStep(step *Step) {
+	c.shares.AddStep(step.ExpectedEdgeEpochCount, step.CoveredEdgeEpochCount, max(step.EstimatedTotal, step.Total), step.EstimatedTrafficShare)
+	c.counted += step.End.Sub(step.Start)
+	for _, period := range step.Uncovered {
+		c.counted -= period.End.Sub(period.Start)
+		c.uncovered = c.uncovered.Append(period.Start, period.End, period.Reason)
+	}
+	c.isShareUnknown = c.isShareUnknown || step.Partial && step.Source != "" && step.ExpectedEdgeEpochCount == 0
+	c.isPartial = c.isPartial || step.Partial
+}
+
+// ComputeCoveredShare is as in api.Series.
+func (c *Coverage) ComputeCoveredShare() float64 {
+	switch {
+	case !c.isPartial:
+		return 1
+	case c.isShareUnknown:
+		return 0
+	}
+	return c.shares.ComputeShare() * c.uncovered.ComputeTimeShare(c.counted)
+}
 
 // Length divides time into steps. The zero value does not divide it.
 type Length struct {

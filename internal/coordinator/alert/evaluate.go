@@ -87,7 +87,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 			e.fireAlert(alert)
 		}
 	}
-	if err = cmp.Or(err, updateErr, e.checkDirection(candidates), e.checkFiring(), e.rule.checkCutOff(candidates)); candidates.Coverage.LacksShard() || hasTransientGap(candidates) {
+	if err = cmp.Or(err, updateErr, candidates.NameError, e.checkDirection(candidates), e.checkFiring(), e.rule.checkCutOff(candidates)); candidates.Coverage.LacksShard() || hasTransientGap(candidates) {
 		return 0, err
 	}
 	return candidates.Epoch, err

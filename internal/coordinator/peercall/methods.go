@@ -65,9 +65,10 @@ var (
 
 // Reads of a shard's own data.
 var (
-	ListDatabases     = newMethod(client.ListDatabases, asMessage[*emptypb.Empty](), asJSON[[]geo.Build]())
-	ReadSummaryEpochs = newMethod(client.ReadSummaryEpochs, asJSON[[]traffic.EdgeID](), asJSON[SummaryEpochs]())
-	ReadLastLoads     = newMethod(client.ReadLastLoads, asJSON[[]traffic.EdgeID](), asJSON[map[traffic.EdgeID]EdgeLoad]())
-	ReadRegionLoads   = newMethod(client.ReadRegionLoads, asMessage[*peerpb.EpochRange](), asJSON[[]api.RegionLoad]())
-	ReadEdgeLoads     = newMethod(client.ReadEdgeLoads, asMessage[*peerpb.RegionEpoch](), asJSON[[]api.EdgeLoad]())
+	ListDatabases      = newMethod(client.ListDatabases, asMessage[*emptypb.Empty](), asJSON[[]geo.Build]())
+	ListSeenInterfaces = newMethod(client.ListSeenInterfaces, asJSON[InterfaceSearch](), asJSON[[]int]())
+	ReadSummaryEpochs  = newMethod(client.ReadSummaryEpochs, asJSON[[]traffic.EdgeID](), asJSON[SummaryEpochs]())
+	ReadLastLoads      = newMethod(client.ReadLastLoads, asJSON[[]traffic.EdgeID](), asJSON[map[traffic.EdgeID]EdgeLoad]())
+	ReadRegionLoads    = newMethod(client.ReadRegionLoads, asMessage[*peerpb.EpochRange](), asJSON[[]api.RegionLoad]())
+	ReadEdgeLoads      = newMethod(client.ReadEdgeLoads, asMessage[*peerpb.RegionEpoch](), asJSON[[]api.EdgeLoad]())
 )

@@ -45,3 +45,21 @@ type Firing struct {
 	// Evidence replaces that of Alert. It is most of the firing, and the handler passes it on as it is stored.
 	Evidence json.RawMessage `json:"evidence,omitempty"`
 }
+
+// InterfaceSearch is the request of ListSeenInterfaces.
+type InterfaceSearch struct {
+	Selections []InterfaceSelection `json:"selections"`
+	// Epoch is searched even if history has recorded it.
+	Epoch traffic.Epoch `json:"epoch"`
+	// Shard and CatalogVersion are those of the caller.
+	Shard          int    `json:"shard"`
+	CatalogVersion uint64 `json:"catalog_version"`
+}
+
+// InterfaceSelection is the interfaces whose Label has Value. Without a Label, it is those of the name Value, on Edge, in Region or else anywhere.
+type InterfaceSelection struct {
+	Region string `json:"region,omitempty"`
+	Edge   string `json:"edge,omitempty"`
+	Label  string `json:"label,omitempty"`
+	Value  string `json:"value"`
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/contract"
@@ -38,6 +39,11 @@ func (s *Simulation) Query(ctx context.Context, request query.Request) (*query.A
 func (s *Simulation) ChooseDefaultEpoch() traffic.Epoch {
 	_, last := s.archive.getEpochRange()
 	return last
+}
+
+// FindOrigin implements api.Backend.
+func (*Simulation) FindOrigin(context.Context, time.Time) (time.Time, error) {
+	return traffic.Epoch(0).Start(), nil
 }
 
 // queryEpoch answers from the summaries. refiner, unless nil, pulls the keys that a list rounded too coarsely.

@@ -42,10 +42,11 @@ type Selector struct {
 
 	attributes []string
 	// regions and interfaces are nil if all are accepted. conditions has the accepted values by label name.
-	regions    map[string]bool
-	interfaces []uint32
-	conditions map[string][]string
-	level      Level
+	regions        map[string]bool
+	interfaces     []uint32
+	interfaceNames map[string]bool
+	conditions     map[string][]string
+	level          Level
 	// groupsByInterface is set if two interfaces of one edge can be in different groups.
 	groupsByInterface bool
 
@@ -70,11 +71,14 @@ func NewSelector(subset Subset) *Selector {
 			s.regions[region] = true
 		}
 	}
+	if subset.Interfaces != "" {
+		s.interfaceNames = map[string]bool{}
+	}
 	for name := range strings.SplitSeq(subset.Interfaces, ",") {
 		if name == traffic.NoneName {
 			s.interfaces = append(s.interfaces, traffic.None)
 		} else if name != "" {
-			s.interfaces = append(s.interfaces, traffic.EncodeInterface(name))
+			s.interfaces, s.interfaceNames[name] = append(s.interfaces, traffic.EncodeInterface(name)), true
 		}
 	}
 	for condition := range strings.SplitSeq(subset.Labels, traffic.FieldSeparator) {
@@ -188,8 +192,24 @@ func (s *Selector) FindGroup(edge *traffic.Edge, value uint32) (group string, is
 
 // selectsInterface returns the second result of FindGroup.
 func (s *Selector) selectsInterface(edge *traffic.Edge, value uint32) bool {
-	return s.matchesLabels(edge, s.interfaceLabels[edge.Name][value]) && (s.interfaces == nil || slices.Contains(s.interfaces, value))
+	if !s.matchesLabels(edge, s.interfaceLabels[edge.Name][value]) || s.interfaces != nil && !slices.Contains(s.interfaces, value) {
+		return false
+	}
+	if s.interfaces == nil || value == traffic.None || s.findInterfaceName == nil {
+		return true
+	}
+	name, isKnown := s.findInterfaceName(edge.ID, value)
+	return !isKnown || !s.ExcludesName(name)
 }
+
+// ExcludesName reports whether s has a list of interfaces that lacks name. A value is
+// a hash, so that of a listed name can belong to an interface of another name on some edge.
+func (s *Selector) ExcludesName(name string) bool {
+	return s.interfaceNames != nil && name != "" && !s.interfaceNames[name]
+}
+
+// FindSoleGroup returns the group of all the selected traffic of edge, unless GroupsByInterface.
+func (s *Selector) FindSoleGroup(edge *traffic.Edge) string { return s.formatGroup(edge, nil, "") }
 
 // FilterInterfaces returns the interfaces of edge that are selected, or with isExclusion those that are not. They ascend.
 func (s *Selector) FilterInterfaces(edge *traffic.Edge) (values []uint32, isExclusion bool) {

@@ -33,11 +33,15 @@ func (c *Commitment) sumSelectedTotals(query *Query) (packetCount, byteCount uin
 	if len(query.Interfaces) == 0 {
 		return c.PacketCount, c.ByteCount, true
 	}
-	var header summary.Header
-	header.PacketCount, header.ByteCount, header.Interfaces = c.PacketCount, c.ByteCount, c.interfaces
-	totals, isKnown := header.ListInterfaces()
+	totals, isKnown := c.listInterfaces()
 	packetCount, byteCount = query.SumSelectedInterfaces(totals)
 	return packetCount, byteCount, isKnown
+}
+
+func (c *Commitment) listInterfaces() (_ traffic.InterfaceTotals, isKnown bool) {
+	var header summary.Header
+	header.PacketCount, header.ByteCount, header.Interfaces = c.PacketCount, c.ByteCount, c.interfaces
+	return header.ListInterfaces()
 }
 
 // SumSelectedInterfaces returns the sum of the elements of totals for which SelectsInterface is true.

@@ -30,14 +30,24 @@ func (q *Query) SelectsInterface(value uint32) bool {
 	return len(q.Interfaces) == 0 || isListed != q.ExcludesInterfaces
 }
 
-// findSoleGroup returns the group of all that edge counts, unless its table has the interface.
-func findSoleGroup(selector *aggregate.Selector, edge *traffic.Edge) string {
-	var value uint32
-	if values, isExclusion := selector.FilterInterfaces(edge); !isExclusion {
-		value = values[0]
+// excludeCollisions removes from the filter of e each value that belongs to an interface of another name in the summaries of epochs.
+func (e *edgeState) excludeCollisions(selector *aggregate.Selector, epochs []Epoch) {
+	unseen := slices.Clone(e.query.Interfaces)
+	for index := 0; index < len(epochs) && len(unseen) > 0; index++ {
+		totals, _ := new(epochs[index].Commitments[e.ID]).listInterfaces()
+		for _, total := range totals {
+			value := traffic.EncodeInterface(total.Name)
+			position, isUnseen := slices.BinarySearch(unseen, value)
+			if !isUnseen {
+				continue
+			}
+			if unseen = slices.Delete(unseen, position, position+1); selector.ExcludesName(total.Name) {
+				// An empty list would select every interface, so the value of an invalid name takes its place.
+				e.query.Interfaces[slices.Index(e.query.Interfaces, value)] = traffic.EncodeInterface(total.Name + traffic.FieldSeparator)
+				slices.Sort(e.query.Interfaces)
+			}
+		}
 	}
-	group, _ := selector.FindGroup(edge, value)
-	return group
 }
 
 // sumEdges returns the table of the replies of edges, which all have schema.
@@ -68,7 +78,7 @@ func (r *Round) sumGroups() (*aggregate.GroupedView, error) {
 			continue
 		}
 		if edge.query.Dimension == r.query.Dimension {
-			group := findSoleGroup(selector, &edge.Edge)
+			group := selector.FindSoleGroup(&edge.Edge)
 			edgesByGroup[group] = append(edgesByGroup[group], edge)
 			continue
 		}

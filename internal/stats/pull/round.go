@@ -93,6 +93,9 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 				index = len(r.edges)
 				indexes[edge.ID] = index
 				r.edges = append(r.edges, edgeState{Edge: edge, query: restrictQuery(query, scope.Selector, &edge), epochs: make([]edgeEpoch, len(epochs))})
+				if scope.Selector != nil && scope.Selector.Interfaces != "" {
+					r.edges[index].excludeCollisions(scope.Selector, epochs)
+				}
 			}
 			commitment := epoch.Commitments[edge.ID]
 			status := coverage.Classify(&edge, query.Direction, commitment.Source, !hasCustomer || commitment.CustomerMapDigest == epoch.CustomerMapDigest)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,6 +125,9 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	}
 
 	p.applyOmission(&ranking, listReplies(parts))
+	if request.BoundsAbsentKeys && len(p.Keys) == 0 && len(ranking.Rows) < cmp.Or(p.groupLimit, p.Limit) {
+		ranking.maxOmittedValue = max(ranking.maxOmittedValue, boundAbsentKey(listReplies(parts)))
+	}
 	p.rankingTotal = max(p.rankingTotal, ranking.Total)
 	ranking.Total = p.rankingTotal
 	p.rankedKeys = nil
@@ -191,6 +195,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		answer.Rows = p.narrowRows(ranking.Rows, answer.Results)
 	}
 	e.refineResults(ctx, p, parts, ranking.Ranking, targets, answer)
+	markUncoveredResults(p, parts, answer)
 	if p.SplitByRegion {
 		answer.Regions, err = e.splitByRegion(p, parts)
 	}
@@ -251,6 +256,9 @@ func (e *Engine) splitByRegion(p *plan, parts []*part) (answers []RegionAnswer, 
 		answer.CoveredIDs = decided.CoveredIDs
 		if len(replies) > 0 {
 			answer.Results = e.buildResults(p, aggregate.Ranking{Rows: sumRows(replies, p.Keys)}, e.findTargets(p, scope, replies))
+		}
+		for index := 0; index < len(answer.Results) && decided.CoveredEdgeEpochCount == 0 && answer.Partial; index++ {
+			answer.Results[index].markUncovered()
 		}
 		answers = append(answers, answer)
 	}

@@ -57,8 +57,12 @@ type Request struct {
 	Labels  traffic.LabelFilter
 	// Selector is that of Subset, under the labels that apply. The caller of Engine sets it.
 	Selector *aggregate.Selector
-	// AreLabelsUnconfirmed makes the answer partial, because newer labels may exist.
+	// AreLabelsUnconfirmed makes the answer partial, because newer labels may exist, or a name could not be checked.
 	AreLabelsUnconfirmed bool
+	// AcceptsUnknownNames replaces the refusal of a name that selects nothing with NameError, which the caller
+	// of Engine sets and the answer repeats. A rule so keeps watching the other names of its lists.
+	AcceptsUnknownNames bool
+	NameError           error
 	// resolution is set in a result of ResolveSubset.
 	resolution *resolution
 	// Filters restricts the traffic to one key of each listed single-field dimension. A
@@ -110,8 +114,10 @@ type Request struct {
 	ShouldPull, IsPushedOnly bool
 	// ShouldReadRows selects the sample rows, whatever else can answer. MayReadRows lets them answer where they are the best source.
 	ShouldReadRows, MayReadRows bool
-	// IsEndExact makes sample rows partial if they do not reach End, also if that is the end of the newest epoch.
+	// IsEndExact forbids an answer that ends before an End that has passed. It waits for that epoch, and sample rows that lack it are partial.
 	IsEndExact bool
+	// BoundsAbsentKeys gives a ranking that is shorter than Limit the upper bound of a key without a row, as Answer.MaxOmittedEstimate.
+	BoundsAbsentKeys bool
 	// IsAlternative states that the caller chooses between this answer and one that has IsReplaceable.
 	// The bounds then are those of interval.Scope.MayBeReplaced.
 	IsAlternative bool
@@ -164,12 +170,15 @@ type Answer struct {
 	MayLackJoins bool `json:"-"`
 	// ShardFailure is the error that Request.AcceptsNoShard has suppressed, or nil.
 	ShardFailure error `json:"-"`
+	// NameError is as in Request.
+	NameError error `json:"-"`
 	// Uncovered is the parts of the requested range that are outside Start to End.
 	Uncovered Periods `json:"uncovered,omitempty"`
 	// MayOmitKeys is set in the top of a count sketch, which ranks only its candidates, and with MaxOmittedEstimate.
 	MayOmitKeys bool `json:"may_omit_keys,omitempty"`
 	// MaxOmittedEstimate is set if several shards had too many keys of about the size of the last result to compare them
 	// all, or a split prefix could give another key a result. No key without one has a larger estimate, even with such prefixes.
+	// See also Request.BoundsAbsentKeys.
 	MaxOmittedEstimate float64 `json:"max_omitted_estimate,omitempty"`
 	// RanksCandidates is set in the top of a count sketch. A key without a result can then be larger than any with one.
 	RanksCandidates bool `json:"-"`
@@ -233,6 +242,8 @@ type Result struct {
 	IsBelowResolution bool `json:"below_resolution,omitempty"`
 	// IsUnknown is set for a customer name that no customer map has had.
 	IsUnknown bool `json:"unknown_key,omitempty"`
+	// HasNoCoveredEdge is set if the count is 0, and every edge that can have the key is missing. The numbers then say nothing.
+	HasNoCoveredEdge bool `json:"no_covered_edge,omitempty"`
 	// Uncounted is the part of Upper that stands for lost or ambiguous packets, and so does not average out over epochs.
 	Uncounted float64 `json:"-"`
 	// SplitLoss and SplitExcess are as in interval.Scope. The bounds allow for them unless Request.IsAlert is set.

@@ -59,6 +59,17 @@ func computeResolution(scope interval.Scope) float64 {
 	return math.Round(scope.Bound(interval.Estimate{}).Upper)
 }
 
+// boundAbsentKey returns the upper bound of a key that sampling or rounding has left out of the tables of replies.
+func boundAbsentKey(replies []*ShardReply) float64 {
+	scope := interval.Scope{IsTotalInexact: true}
+	for _, reply := range replies {
+		if reply.Total > 0 {
+			scope.Weight = max(scope.Weight, reply.AbsentWeight)
+		}
+	}
+	return computeResolution(scope)
+}
+
 // boundRow returns the result, without its key, of a row of ranking.
 func (p *plan) boundRow(row aggregate.Row, ranking aggregate.Ranking, targets []Target) Result {
 	var bounds interval.Interval

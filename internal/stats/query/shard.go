@@ -102,6 +102,8 @@ type ShardReply struct {
 	// CutOff estimates the counted traffic that may belong to a selected key, because its copies lack a field that is read.
 	CutOff  float64
 	Omitted Omission
+	// AbsentWeight is the interval.Scope.Weight of a key without an entry. It is 0 if every key with traffic has one.
+	AbsentWeight float64
 	// Ranking has a row for each of ShardRequest.Keys, or else is the result of aggregate.Table.Rank.
 	Ranking aggregate.Ranking
 	// RowGroups has the group of each row of a ranking that has a Subset.
@@ -227,7 +229,7 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 		row := &reply.Ranking.Rows[0]
 		row.Estimate, row.Dense = interval.Estimate{}, table.AddToDense(dense, row.Keys, request.Measure)
 	}
-	reply.CutOff = view.Scopes.Select(request.Measure).CutOff.Value
+	reply.CutOff, reply.AbsentWeight = view.Scopes.Select(request.Measure).CutOff.Value, view.Scopes.Select(request.Measure).Weight
 	reply.Omitted.Key, reply.Omitted.Sum = view.BoundOmitted(request.Measure)
 	// The tables of other sources may lack keys, as a cut table does.
 	if merged, isMerged := s.Source.(MergedEpoch); isMerged && reply.CutOff > 0 && reply.Omitted == (Omission{}) && request.Dimension.IsPushable() {

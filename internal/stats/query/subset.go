@@ -183,7 +183,7 @@ func (r *Request) FinishAnswer(answer *Answer) {
 		result.Key, result.group = r.Grouping.JoinKey(result.group, r.Dimension, result.Key), ""
 	}
 	answer.Dimension, answer.Filters, answer.Labels = r.NameDimension(), NormalizeFilters(r.Filters), r.Labels
-	answer.Scope, answer.Region = r.NameScope(), r.FormatRegions()
+	answer.Scope, answer.Region, answer.NameError = r.NameScope(), r.FormatRegions(), r.NameError
 	if r.AreLabelsUnconfirmed {
 		answer.Partial, answer.Coverage.IsRosterUnconfirmed = true, true
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -119,4 +120,16 @@ func (a *Answer) ComputeCoveredShare() float64 {
 // ComputeCoveredSeconds returns the length of a, times the lower of its shares of edge-epochs and of traffic. It compares answers of different lengths.
 func (a *Answer) ComputeCoveredSeconds() float64 {
 	return a.End.Sub(a.Start).Seconds() * min(a.Coverage.EdgeEpochShare, a.Coverage.EstimatedTrafficShare)
+}
+
+// EstimateTraffic returns the arguments of coverage.ShareSum.AddStep. estimatedTotal is 0 unless
+// the answer is partial, and trafficShare is 0 if it cannot be estimated, as with an unconfirmed roster.
+func (a *Answer) EstimateTraffic() (estimatedTotal, trafficShare float64) {
+	if a.Partial {
+		estimatedTotal = math.Round(a.Coverage.EstimatedTotal)
+	}
+	if a.ComputeCoveredShare() > 0 {
+		trafficShare = a.Coverage.EstimatedTrafficShare
+	}
+	return estimatedTotal, trafficShare
 }

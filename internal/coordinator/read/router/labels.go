@@ -31,8 +31,17 @@ type selectorCache struct {
 	mutex        sync.Mutex
 	labelVersion uint64
 	selectors    map[aggregate.Subset]*aggregate.Selector
+	holders      map[layerLabel]labelHolder
 	// interfaceNames never changes a name.
 	interfaceNames map[interfaceID]string
+	sightings      sightingCache
+}
+
+// followLabels empties the maps that depend on labels, if current has others or they are full. The caller holds c.mutex.
+func (c *selectorCache) followLabels(current *catalog.Catalog) {
+	if c.selectors == nil || c.labelVersion != current.LabelVersion() || len(c.selectors) == maxSelectorCount {
+		c.labelVersion, c.selectors, c.holders = current.LabelVersion(), map[aggregate.Subset]*aggregate.Selector{}, map[layerLabel]labelHolder{}
+	}
 }
 
 type interfaceID struct {
@@ -45,9 +54,7 @@ func (r *Router) findSelector(current *catalog.Catalog, subset aggregate.Subset)
 	c := &r.selectors
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.selectors == nil || c.labelVersion != current.LabelVersion() || len(c.selectors) == maxSelectorCount {
-		c.labelVersion, c.selectors = current.LabelVersion(), map[aggregate.Subset]*aggregate.Selector{}
-	}
+	c.followLabels(current)
 	if c.selectors[subset] == nil {
 		selector := aggregate.NewSelector(subset)
 		selector.SetInterfaceNames(r.findInterfaceName)
@@ -111,7 +118,7 @@ func listInterfaces(whole *summary.Summary, direction traffic.Direction) (totals
 	return totals
 }
 
-// confirmSubset resolves the layer of request, checks its regions, and marks it unless this replica has the newest labels. It must precede selectSource.
+// confirmSubset resolves the layer of request, checks its names, and marks it unless this replica has the newest labels. It must precede selectSource.
 func (r *Router) confirmSubset(ctx context.Context, request *query.Request) error {
 	if err := r.resolveLayer(ctx, request); err != nil || !request.HasSubset() {
 		return err
@@ -126,13 +133,10 @@ func (r *Router) confirmSubset(ctx context.Context, request *query.Request) erro
 	}
 	request.AreLabelsUnconfirmed = !isNewest && request.Subset().ReadsLabels()
 	current := r.store.State().Catalog
-	for _, region := range request.Regions {
-		if _, exists := current.RegionShard(region); !exists && isNewest && region != "" {
-			return query.NewBadRequest("there is no region %q", region)
-		}
+	if _, err = r.resolveSubset(current, *request, r.ChooseDefaultEpoch()); err != nil {
+		return err
 	}
-	_, err = r.resolveSubset(current, *request, r.ChooseDefaultEpoch())
-	return err
+	return r.checkNames(ctx, current, isNewest, request)
 }
 
 // resolveSubset is query.Request.ResolveSubset under the labels of current, and its schema of epoch.

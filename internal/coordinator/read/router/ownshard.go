@@ -2,10 +2,12 @@ package router
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -58,10 +60,10 @@ type versionedReply struct {
 func (r *Router) queryOwnShard(ctx context.Context, read ownRead, request *query.ShardRequest, isRange, canForward bool, minRevision uint64) (versionedReply, error) {
 	canForward = canForward && request.Pull == nil && !isRange
 	var reply versionedReply
-	var failedLeader string
+	var failure leaderFailure
 	// The leader's reply usually has all that the barrier will show, so the two round trips overlap.
 	if canForward && minRevision == 0 {
-		reply = r.queryLeader(ctx, read.state, request, r.store.State().Epoch(request.Epoch).Revision(), &failedLeader)
+		reply = r.queryLeader(ctx, read.state, request, r.store.State().Epoch(request.Epoch).Revision(), &failure)
 	}
 	state, err := read.confirm()
 	if err != nil {
@@ -75,11 +77,14 @@ func (r *Router) queryOwnShard(ctx context.Context, read ownRead, request *query
 	}
 	if reply.ShardReply == nil || reply.Revision < minRevision && !reply.IsMismatched || reply.catalogVersion < state.Catalog.Version() {
 		if reply = (versionedReply{}); canForward {
-			reply = r.queryLeader(ctx, state, request, minRevision, &failedLeader)
+			reply = r.queryLeader(ctx, state, request, minRevision, &failure)
 		}
 	}
 	if reply.ShardReply == nil {
-		// A query that has timed out on a busy leader must not start the same merge here.
+		// A query that has timed out on a busy leader must not start the same merge here, nor may one repeat the leader's panic.
+		if errors.Is(failure.err, errortype.ErrPanicked) {
+			return versionedReply{}, failure.err
+		}
 		if err := ctx.Err(); err != nil {
 			return versionedReply{}, err
 		}
@@ -124,11 +129,17 @@ func (r *Router) queryReplica(ctx context.Context, state *store.State, request *
 	})
 }
 
+// leaderFailure is the last failed call of queryLeader.
+type leaderFailure struct {
+	name string
+	err  error
+}
+
 // queryLeader returns the leader's reply at minRevision or later, which may be cached. The reply is empty if this
-// replica must answer. It does not call the leader that is named failedLeader, and sets that name after a failure.
-func (r *Router) queryLeader(ctx context.Context, state *store.State, request *query.ShardRequest, minRevision uint64, failedLeader *string) (reply versionedReply) {
+// replica must answer. It does not call the leader of failure, and sets that if the call fails.
+func (r *Router) queryLeader(ctx context.Context, state *store.State, request *query.ShardRequest, minRevision uint64, failure *leaderFailure) (reply versionedReply) {
 	leader, isFound := r.peers.FindOwnLeader()
-	if !isFound || leader.Name == *failedLeader || !r.epochs.IsLive(state, request.Epoch) {
+	if !isFound || leader.Name == failure.name || !r.epochs.IsLive(state, request.Epoch) {
 		return reply
 	}
 	message := &peerpb.QueryRequest{Sender: r.describeSender(state), MinRevision: minRevision, Query: query.EncodeShardRequest(request)}
@@ -142,7 +153,7 @@ func (r *Router) queryLeader(ctx context.Context, state *store.State, request *q
 		reply, err = decodeReply(ctx, encoded)
 	}
 	if err != nil {
-		*failedLeader = leader.Name
+		*failure = leaderFailure{leader.Name, err}
 		return versionedReply{}
 	}
 	r.leaderReplies.store(key, reply, len(key)+proto.Size(encoded))

@@ -28,6 +28,14 @@ func (r *Router) Query(ctx context.Context, request query.Request) (*query.Answe
 	if err := r.confirmSubset(ctx, &request); err != nil {
 		return nil, err
 	}
+	if request.IsRange() {
+		return r.queryWholeRange(ctx, request)
+	}
+	return r.querySource(ctx, request)
+}
+
+// querySource answers a result of confirmSubset that has a time.
+func (r *Router) querySource(ctx context.Context, request query.Request) (*query.Answer, error) {
 	source := r.selectSource(request)
 	switch {
 	case source == query.SourceRows:

@@ -109,7 +109,7 @@ func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.A
 		err == nil && answer.Coverage.CoveredEdgeEpochCount == 0 && answer.Coverage.ExpectedCount > 0 && !answer.Coverage.LacksShard()
 	if isEmpty && !request.ShouldReadRows {
 		request.MayReadRows = false
-		if answer, err = r.Query(ctx, request); errors.Is(err, query.ErrNotFound) {
+		if answer, err = r.querySource(ctx, request); errors.Is(err, query.ErrNotFound) {
 			err = fmt.Errorf("%w, and no sample rows of that time are stored", err)
 		}
 		return answer, err
@@ -121,7 +121,7 @@ func (r *Router) queryRows(ctx context.Context, request query.Request) (*query.A
 	lacksEdges := answer.Coverage.EdgeEpochShare < 1 && !answer.Coverage.LacksShard()
 	if !request.ShouldReadRows && lacksEdges && r.mayPullCoverMore(state, request.Layer, start, end, answer.ComputeCoveredSeconds()) {
 		request.MayReadRows = false
-		if pulled, err := r.Query(ctx, request); err == nil && pulled.ComputeCoveredSeconds() > answer.ComputeCoveredSeconds() {
+		if pulled, err := r.querySource(ctx, request); err == nil && pulled.ComputeCoveredSeconds() > answer.ComputeCoveredSeconds() {
 			return pulled, nil
 		}
 	}

@@ -1,10 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/rivermark/sketchmon/internal/pebbleread"
@@ -27,6 +30,30 @@ func ReadInterfaceName(db pebble.Reader, edge traffic.EdgeID, value uint32) (str
 	name := &wrapperspb.StringValue{}
 	_, err := pebbleread.ReadMessage(db, buildInterfaceNameKey(edge, value), name)
 	return name.GetValue(), err
+}
+
+// ScanInterfaceNames calls visit for each interface that a recorded epoch has had, until that returns false.
+func ScanInterfaceNames(db pebble.Reader, visit func(edge traffic.EdgeID, name string) bool) (err error) {
+	prefix := []byte{KeyPrefix, interfaceNameTag}
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: []byte{KeyPrefix, interfaceNameTag + 1}})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	name := &wrapperspb.StringValue{}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err = cmp.Or(err, proto.Unmarshal(value, name)); err != nil || !visit(traffic.EdgeID(binary.BigEndian.Uint32(iterator.Key()[len(prefix):])), name.GetValue()) {
+			return err
+		}
+	}
+	return nil
+}
+
+// HasEpoch reports whether db retains the record of epoch by itself. It then has the names of that record's interfaces.
+func HasEpoch(db pebble.Reader, epoch traffic.Epoch) (bool, error) {
+	marker, err := readMarker(db, findPeriod(epochLevel, epoch))
+	return marker != nil, err
 }
 
 // storedNames spares a Writer the reads of the names that it has found in the store. It is safe for concurrent use.

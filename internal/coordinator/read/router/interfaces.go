@@ -1,0 +1,208 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
+	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/peerpb"
+)
+
+// The catalog has no interfaces. Only a shard knows those on which its edges have counted traffic.
+
+const (
+	maxCachedSightingCount = 1 << 16
+	// maxUnrecordedEpochCount limits the epochs whose summaries are searched because history has yet to record them.
+	maxUnrecordedEpochCount = 90
+)
+
+// sightingCache has the shards' results for each selection. It is safe for concurrent use.
+type sightingCache struct {
+	mutex     sync.Mutex
+	sightings map[layerSelection]sighting
+}
+
+type layerSelection struct {
+	layer traffic.Layer
+	// labelVersion is 0 for a selection by name.
+	labelVersion uint64
+	peercall.InterfaceSelection
+}
+
+// sighting is final if isSeen is set. Otherwise it is valid only for a request of epoch, while defaultEpoch is the default one.
+type sighting struct {
+	isSeen              bool
+	epoch, defaultEpoch traffic.Epoch
+}
+
+func (c *sightingCache) find(key layerSelection) sighting {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sightings[key]
+}
+
+func (c *sightingCache) store(key layerSelection, result sighting) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sightings == nil || len(c.sightings) == maxCachedSightingCount {
+		c.sightings = map[layerSelection]sighting{}
+	}
+	c.sightings[key] = result
+}
+
+// findUnseenInterface returns the first of links, which are names in request, that selects no interface on which an edge
+// has counted traffic, or nil. isDecided is false if a shard that has not replied may have the only such interface.
+func (r *Router) findUnseenInterface(ctx context.Context, current *catalog.Catalog, request *query.Request, links []peercall.InterfaceSelection) (_ *peercall.InterfaceSelection, isDecided bool) {
+	buildKey := func(link peercall.InterfaceSelection) layerSelection {
+		key := layerSelection{layer: request.Layer, InterfaceSelection: link}
+		if link.Label != "" {
+			key.labelVersion = current.LabelVersion()
+		}
+		return key
+	}
+	unseen := sighting{defaultEpoch: r.ChooseDefaultEpoch()}
+	unseen.epoch = *cmp.Or(request.Epoch, &unseen.defaultEpoch)
+	links = slices.DeleteFunc(links, func(link peercall.InterfaceSelection) bool { return r.selectors.sightings.find(buildKey(link)).isSeen })
+	if len(links) == 0 {
+		return nil, true
+	}
+	if r.selectors.sightings.find(buildKey(links[0])) == unseen {
+		return &links[0], true
+	}
+	isSeen, err := r.searchShards(ctx, current, request.Layer, peercall.InterfaceSearch{Selections: links, Epoch: unseen.epoch, Shard: r.shard, CatalogVersion: current.Version()})
+	for index, link := range links {
+		if isSeen[index] {
+			r.selectors.sightings.store(buildKey(link), sighting{isSeen: true})
+		}
+	}
+	index := slices.Index(isSeen, false)
+	if index < 0 || err != nil {
+		// Answers stay complete during an upgrade from a release without the call.
+		return nil, index < 0 || errors.Is(err, errortype.ErrVersionMismatch)
+	}
+	r.selectors.sightings.store(buildKey(links[index]), unseen)
+	return &links[index], true
+}
+
+// searchShards returns for each selection of search whether a shard of layer has seen it, and the first failure of a shard.
+func (r *Router) searchShards(ctx context.Context, current *catalog.Catalog, layer traffic.Layer, search peercall.InterfaceSearch) (isSeen []bool, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isSeen = make([]bool, len(search.Selections))
+	var mutex sync.Mutex
+	var calls parallel.WaitGroup
+	for _, number := range current.ListLayerShards(layer) {
+		// Such a shard, as the control shard is, has never had an edge.
+		if current.FindFirstEpoch(number) > traffic.EpochAt(r.clock.ReadClock()) {
+			continue
+		}
+		calls.Go(func() {
+			indexes, err := peercall.ListSeenInterfaces.Call(ctx, r.peers.ReadShard(number), search)
+			mutex.Lock()
+			defer mutex.Unlock()
+			failure = cmp.Or(failure, err)
+			for _, index := range indexes {
+				isSeen[index] = true
+			}
+			if !slices.Contains(isSeen, false) {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return isSeen, failure
+}
+
+// ListSeenInterfaces serves peercall.ListSeenInterfaces.
+func (r *Router) ListSeenInterfaces(ctx context.Context, search peercall.InterfaceSearch) (indexes []int, err error) {
+	state, err := r.log.ReadState(ctx)
+	if err == nil && state.Catalog.Version() < search.CatalogVersion {
+		state, err = r.syncer.ReachCatalogVersion(ctx, &peerpb.Sender{Shard: int32(search.Shard), CatalogVersion: search.CatalogVersion})
+	}
+	if err != nil {
+		return nil, err
+	}
+	pending, hasLabels := map[peercall.InterfaceSelection][]int{}, false
+	for index, selection := range search.Selections {
+		pending[selection], hasLabels = append(pending[selection], index), hasLabels || selection.Label != ""
+	}
+	markSeen := func(selection peercall.InterfaceSelection) {
+		indexes = append(indexes, pending[selection]...)
+		delete(pending, selection)
+	}
+	// An edge that has changed its region has had its interfaces in each.
+	regions := map[traffic.EdgeID][]string{}
+	for record := range state.Catalog.ScanRecords(r.shard, 0, math.MaxInt64) {
+		regions[record.ID] = append(regions[record.ID], record.Region)
+	}
+	visit := func(id traffic.EdgeID, name string) bool {
+		edge := state.Catalog.Edge(id)
+		if edge == nil {
+			return true
+		}
+		markSeen(peercall.InterfaceSelection{Value: name})
+		markSeen(peercall.InterfaceSelection{Edge: edge.Name, Value: name})
+		for _, region := range regions[id] {
+			markSeen(peercall.InterfaceSelection{Region: region, Value: name})
+		}
+		if hasLabels {
+			for label, value := range state.Catalog.FindLabels(catalog.LabelTarget{Edge: edge.Name, Interface: name}) {
+				markSeen(peercall.InterfaceSelection{Label: label, Value: value})
+			}
+		}
+		return len(pending) > 0 && ctx.Err() == nil
+	}
+	// In this order, an epoch that is recorded meanwhile is in at least one of the two.
+	epochs, err := r.listUnrecordedEpochs(state)
+	if err == nil {
+		err = history.ScanInterfaceNames(r.store.HistoryDB(), visit)
+	}
+	r.replica.ReportReadError(err)
+	if !slices.Contains(epochs, search.Epoch) {
+		epochs = append(epochs, search.Epoch) // It can have a late summary.
+	}
+	for index := 0; index < len(epochs) && err == nil && len(pending) > 0; index++ {
+		err = cmp.Or(r.scanSummaryInterfaces(state, epochs[index], visit), ctx.Err())
+	}
+	return indexes, err
+}
+
+// listUnrecordedEpochs returns the newest epochs of state, up to and including the first that history has recorded.
+func (r *Router) listUnrecordedEpochs(state *store.State) (epochs []traffic.Epoch, _ error) {
+	for index := state.Feed.Len() - 1; index >= 0 && len(epochs) < maxUnrecordedEpochCount; index-- {
+		epochs = append(epochs, state.Feed.At(index).Epoch)
+		if isRecorded, err := history.HasEpoch(r.store.HistoryDB(), epochs[len(epochs)-1]); isRecorded || err != nil {
+			return epochs, err
+		}
+	}
+	return epochs, nil
+}
+
+// scanSummaryInterfaces calls visit for each named interface in the stored summaries of epoch.
+func (r *Router) scanSummaryInterfaces(state *store.State, epoch traffic.Epoch, visit func(traffic.EdgeID, string) bool) error {
+	err := r.store.ReadSummaries(epoch, state.Feed.Find(epoch).Stored, func(edge traffic.EdgeID, data []byte) error {
+		sealed, err := summary.Parse(data)
+		for direction := traffic.Direction(0); direction < traffic.DirectionCount && err == nil; direction++ {
+			for _, total := range listInterfaces(sealed, direction) {
+				visit(edge, total.Name)
+			}
+		}
+		return err
+	})
+	if errors.Is(err, store.ErrNotFound) { // Retention deletes only what history has recorded.
+		return nil
+	}
+	return err
+}

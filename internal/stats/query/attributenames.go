@@ -1,0 +1,64 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// Name is a value of an attribute in a request.
+type Name struct {
+	// Attribute is as in traffic.Grouping.
+	Attribute, Value string
+	// Region or else Edge, unless both are empty, is where an interface must be.
+	Region, Edge string
+	// IsSoleValue is set for the only value of a filter by a label.
+	IsSoleValue bool
+}
+
+// ScanNames yields the names in the lists and the keys of r, which is not a result of ResolveSubset. It skips an invalid key.
+func (r *Request) ScanNames(yield func(Name) bool) {
+	var names []Name
+	for _, region := range r.Regions {
+		names = append(names, Name{Attribute: traffic.RegionAttribute, Value: region})
+	}
+	for _, label := range slices.Sorted(maps.Keys(r.Labels)) {
+		for value := range strings.SplitSeq(r.Labels[label], ",") {
+			names = append(names, Name{Attribute: traffic.LabelAttributePrefix + label, Value: value, IsSoleValue: value == r.Labels[label]})
+		}
+	}
+	if list, exists := r.Filters[traffic.Interface]; exists {
+		for value := range strings.SplitSeq(list, ",") {
+			names = append(names, newInterfaceName(value, r.Region, r.Edge))
+		}
+	}
+	for index := 0; index < len(r.Keys) && r.Grouping != "" && !r.IsTotalOnly; index++ {
+		names = r.appendKeyNames(names, r.Keys[index])
+	}
+	slices.Values(names)(yield)
+}
+
+func newInterfaceName(value, region, edge string) Name {
+	if edge != "" {
+		region = ""
+	}
+	return Name{Attribute: traffic.InterfaceAttribute, Value: value, Region: region, Edge: edge}
+}
+
+func (r *Request) appendKeyNames(names []Name, key string) []Name {
+	values, err := r.Grouping.SplitAttributes(key)
+	if err != nil {
+		return names
+	}
+	for _, attribute := range r.Grouping.ListAttributes() {
+		name := Name{Attribute: attribute, Value: values[attribute]}
+		if attribute == traffic.InterfaceAttribute {
+			name = newInterfaceName(name.Value, cmp.Or(values[traffic.RegionAttribute], r.Region), cmp.Or(values[traffic.EdgeAttribute], r.Edge))
+		}
+		names = append(names, name)
+	}
+	return names
+}
