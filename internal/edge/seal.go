@@ -37,13 +37,15 @@ func (e *edge) newEmptyMeasurements() []meter.Measurement {
 // encodeSummary completes the measurement of each direction, and encodes them as one
 // summary. missing, unless empty, makes every direction Missing.
 func (e *edge) encodeSummary(epoch traffic.Epoch, measurements []meter.Measurement, missing traffic.Reason) (encoded []byte, err error) {
+	exactBytes := 0
 	for index := range measurements {
 		measurement := &measurements[index]
 		measurement.Epoch = epoch
 		measurement.Direction = e.inputs[index].direction
 		measurement.Missing = cmp.Or(missing, measurement.Missing)
+		exactBytes = max(exactBytes, len(measurements)*summary.ComputeMinByteLimit(measurement))
 	}
-	spoolByteLimit := e.spool.ComputeByteLimit()
+	spoolByteLimit := e.spool.ComputeByteLimit(exactBytes)
 	encoded = e.encodeDirection(measurements[0], spoolByteLimit)
 	for _, measurement := range measurements[1:] {
 		if encoded, err = summary.Join(encoded, e.encodeDirection(measurement, spoolByteLimit)); err != nil {

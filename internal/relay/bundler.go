@@ -153,21 +153,22 @@ func (b *bundler) sendBundles(members []member, rebuildCount int) {
 	membersByFeed := map[*bundle.Feed]member{}
 	for _, member := range members {
 		// The coordinator would refuse the bundle for a closed channel. The edge feeds again on its next one.
-		if member.connection.isOpen() {
+		switch {
+		case !member.connection.isOpen():
+		case rebuildCount > maxRebuildCount:
+			b.returnFeed(member.connection, member.feed.Epoch)
+		default:
 			feeds, membersByFeed[member.feed] = append(feeds, member.feed), member
 		}
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Read never fails.
 	random := rand.New(rand.NewChaCha8(seed))
-	for _, group := range bundle.Partition(feeds) {
-		if len(group) == 1 || rebuildCount > maxRebuildCount {
-			for _, feed := range group {
-				b.returnFeed(membersByFeed[feed].connection, feed.Epoch)
-			}
+	for group, sealed := range bundle.SealGroups(feeds, random) {
+		if len(group) == 1 {
+			b.returnFeed(membersByFeed[group[0]].connection, group[0].Epoch)
 			continue
 		}
-		sealed := bundle.Seal(group, random)
 		frame, sent := &ingestpb.RelayBundle{Tables: sealed.Tables, Records: sealed.Records}, sentBundle{rebuildCount: rebuildCount}
 		for _, feed := range group {
 			member := membersByFeed[feed]

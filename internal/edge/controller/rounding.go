@@ -92,7 +92,9 @@ func (r *Rounding) Seal(edge traffic.EdgeID, instanceID uint64, measurement sket
 	if r.Share.Mode == bytebudget.ModeNone {
 		return summary.Seal(options, measurement, random), bytebudget.Profile{}
 	}
-	keys := bytebudget.CountKeys(&measurement)
+	profile.KeyCounts = bytebudget.CountKeys(&measurement)
+	profile.Customers = bytebudget.CountCustomers(&measurement, r.Quantum)
+	keys := profile.RecountHeavyKeys(&measurement, r.usual.KeyCounts)
 	// A fixed budget can limit an edge from its first epoch on, and that edge needs usual bytes too.
 	isFlood := keys.IsFlood(r.usual.KeyCounts) && (r.usual.Bytes > 0 || r.Share.Mode != bytebudget.ModeFixed)
 	options.Budget = summary.Budget{IsSet: true, UsualBytes: int(r.usual.Bytes), LimitBytes: r.Share.ComputeLimit(r.usual, keys), IsFlood: isFlood}
@@ -104,7 +106,8 @@ func (r *Rounding) Seal(edge traffic.EdgeID, instanceID uint64, measurement sket
 	if isLimited && (isFlood || r.Share.Mode == bytebudget.ModeFlooded) || !r.isPlanned || measurement.PacketCount == 0 {
 		return encoded, bytebudget.Profile{}
 	}
-	return encoded, bytebudget.Profile{Bytes: float64(unlimitedBytes), KeyCounts: keys}
+	profile.Bytes = float64(unlimitedBytes)
+	return encoded, profile
 }
 
 // ObserveProfile records a result of Rounding.Seal. It ignores one without bytes.

@@ -1,9 +1,12 @@
 package controller
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/stats/bytebudget"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -63,5 +66,62 @@ func TestSummaryStatesNoBudgetToACoordinatorWithoutOne(t *testing.T) {
 	applyShare(t, c, 2, false, bytebudget.Share{OwnFactor: 1, EqualBytes: 1, AssumedBytes: 12})
 	if actual := sealPrefixes(t, c, firstEpoch, 5000); actual != (summary.Budget{}) {
 		t.Errorf("the summary has %+v, expected no budget", actual)
+	}
+}
+
+// sealSamples seals an epoch with a sample at weight for each call of add by generate.
+func sealSamples(t *testing.T, c *Controller, epoch traffic.Epoch, weight float64, generate func(random *rand.Rand, add func(traffic.Sample))) *summary.Summary {
+	random := rand.New(rand.NewPCG(uint64(epoch), 1))
+	var recorder meter.Recorder
+	recorder.Reset(meter.Settings{Epoch: epoch, Probability: 1 / weight, Schema: sketch.Schema{Kind: traffic.SketchKeyed, Dimensions: traffic.DefaultDimensions()}}, 1)
+	generate(random, func(sample traffic.Sample) {
+		sample.SrcPrefix, sample.Count, sample.Bytes = traffic.IPv4Base+sample.SrcPrefix, 1, 100
+		recorder.Add(sample)
+		recorder.PacketCount, recorder.ByteCount = recorder.PacketCount+uint64(weight), recorder.ByteCount+100*uint64(weight)
+	})
+	measurement := recorder.Measure()
+	rounding := c.ChooseRounding(epoch, measurement.PacketCount, 1/weight, 1)
+	encoded, profile := rounding.Seal(1, 1, measurement, random)
+	c.ObserveProfile(profile)
+	sealed, err := summary.Decode(encoded)
+	testkit.RequireNoError(t, err)
+	return sealed
+}
+
+func TestFinerRateDoesNotHideAFlood(t *testing.T) {
+	const usualPackets, usualWeight = 2_000_000, 20
+	for _, floodPackets := range []int{0, 1_000_000} {
+		c := New()
+		applyShare(t, c, 1, false, bytebudget.Share{Mode: bytebudget.ModeAutomatic, OwnFactor: 1.5})
+		seal := func(epoch traffic.Epoch, weight, floodPackets int) *summary.Summary {
+			return sealSamples(t, c, epoch, float64(weight), func(random *rand.Rand, add func(traffic.Sample)) {
+				for range usualPackets / weight {
+					add(traffic.Sample{SrcPrefix: uint64(math.Pow(20_000, random.Float64())), DstPort: 443})
+				}
+				for range floodPackets / weight {
+					add(traffic.Sample{SrcPrefix: random.Uint64N(1 << 24), DstPort: 443})
+				}
+			})
+		}
+		seal(firstEpoch, usualWeight, 0)
+		if actual := seal(firstEpoch+1, usualWeight/2, floodPackets).Budget; actual.IsFlood != (floodPackets > 0) {
+			t.Errorf("with %d random packets at twice the rate, the budget is %+v", floodPackets, actual)
+		}
+	}
+}
+
+func TestFloodAcrossIdleCustomersLeavesThemTheirQuantum(t *testing.T) {
+	const customerCount, samplesPerCustomer = 900, 50
+	c := New()
+	applyShare(t, c, 1, false, bytebudget.Share{Mode: bytebudget.ModeAutomatic, OwnFactor: 1.5})
+	sealSamples(t, c, firstEpoch, 400, func(_ *rand.Rand, add func(traffic.Sample)) { add(traffic.Sample{DstPort: 443}) })
+	flooded := sealSamples(t, c, firstEpoch+1, 400, func(random *rand.Rand, add func(traffic.Sample)) {
+		for index := range uint32(customerCount * samplesPerCustomer) {
+			add(traffic.Sample{Customer: 1 + index%customerCount, DstPort: 1 + random.Uint32N(1<<16)})
+		}
+	})
+	table := &flooded.Tables[slices.IndexFunc(flooded.Tables, func(table summary.Table) bool { return table.Dimension == traffic.Customer })]
+	if !flooded.IsLimited() || table.EntryCount != customerCount || table.Quantum() > 400 {
+		t.Errorf("the budget is %+v, and %d customers have the quantum %g; expected a limit and %d without rounding", flooded.Budget, table.EntryCount, table.Quantum(), customerCount)
 	}
 }

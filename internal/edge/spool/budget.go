@@ -5,9 +5,13 @@ import "github.com/rivermark/sketchmon/internal/contract"
 // A backlog has no limit of its own on a summary while it takes less than the spool's limit divided by unlimitedBacklogDivisor.
 const unlimitedBacklogDivisor = 2
 
+// The last part of the spool, its limit divided by reserveDivisor, is for the smallest summaries. By default it holds a day of those.
+const reserveDivisor = 8
+
 // ComputeByteLimit returns the size of the next summary at which a day's backlog fits the spool, and contract.MaxSummaryBytes
 // while the backlog is small. The edge seals within it, so no stored summary ever changes. See journal/spool-capacity.md.
-func (s *Spool) ComputeByteLimit() int {
+// The result is at least exactBytes, the size of what cannot be rounded, until the backlog reaches the spool's reserve.
+func (s *Spool) ComputeByteLimit(exactBytes int) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// While the newest summary is answered, the backlog does not grow, and live answers keep their accuracy.
@@ -24,5 +28,8 @@ func (s *Spool) ComputeByteLimit() int {
 	}
 	// Once the day is full, each summary displaces the oldest, and gets an equal share.
 	byteLimit := min((s.limitBytes-pendingBytes)/max(MaxEpochCount-pendingCount, 1), s.limitBytes/MaxEpochCount)
+	if pendingBytes < s.limitBytes-s.limitBytes/reserveDivisor {
+		byteLimit = max(byteLimit, int64(exactBytes))
+	}
 	return int(min(max(byteLimit, contract.MinSummaryBytes), contract.MaxSummaryBytes))
 }

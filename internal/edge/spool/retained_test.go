@@ -275,7 +275,7 @@ func TestByteLimitFitsADayOfAnyLoad(t *testing.T) {
 		spool := &Spool{limitBytes: limitBytes}
 		unlimitedCount := 0
 		for epoch := range traffic.Epoch(epochCount) {
-			size := min(test.summaryBytes, spool.ComputeByteLimit())
+			size := min(test.summaryBytes, spool.ComputeByteLimit(0))
 			if size == test.summaryBytes {
 				unlimitedCount++
 			}
@@ -288,8 +288,30 @@ func TestByteLimitFitsADayOfAnyLoad(t *testing.T) {
 			t.Errorf("%d summaries keep their %d bytes, expected %d", unlimitedCount, test.summaryBytes, test.expectedUnlimitedCount)
 		}
 		spool.entries[len(spool.entries)-1].size = 0
-		if actual := spool.ComputeByteLimit(); actual != contract.MaxSummaryBytes {
+		if actual := spool.ComputeByteLimit(0); actual != contract.MaxSummaryBytes {
 			t.Errorf("ComputeByteLimit() = %d after the newest summary was answered, expected no limit", actual)
+		}
+	}
+}
+
+func TestExactTotalsOutlastTablesButDisplaceNoEpoch(t *testing.T) {
+	const limitBytes, summaryBytes = 256 << 20, 300_000
+	for exactBytes, expectedCount := range map[int]int{18_000: 6200, 100_000: 1400} {
+		spool, exactCount := &Spool{limitBytes: limitBytes}, 0
+		for epoch := range traffic.Epoch(MaxEpochCount) {
+			byteLimit := spool.ComputeByteLimit(exactBytes)
+			size := min(summaryBytes, byteLimit)
+			if byteLimit >= exactBytes {
+				exactCount++
+			} else {
+				size = size * 3 / 4 // The margin of the rounding leaves more of a limit unused.
+			}
+			if spool.entries = append(spool.entries, entry{epoch: epoch, size: int64(size)}); spool.dropOverflow() > 0 {
+				t.Fatalf("totals of %d bytes: epoch %d has displaced one of the last day", exactBytes, epoch)
+			}
+		}
+		if exactCount < expectedCount {
+			t.Errorf("%d summaries have room for totals of %d bytes, expected at least %d", exactCount, exactBytes, expectedCount)
 		}
 	}
 }

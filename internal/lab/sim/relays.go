@@ -77,12 +77,11 @@ func (r *relays) finishEdge(index int, summaries []*summary.Summary, config *Con
 		}
 	}
 	random := rand.New(rand.NewPCG(^config.Seed, uint64(epoch)<<32|uint64(own.number)))
-	for _, group := range bundle.Partition(feeds) {
+	start := time.Now()
+	for group, sealed := range bundle.SealGroups(feeds, random) {
 		if len(group) == 1 {
 			continue
 		}
-		start := time.Now()
-		sealed := bundle.Seal(group, random)
 		if config.OnBundle != nil {
 			var edgeIndexes []int
 			for _, feed := range group {
@@ -99,6 +98,7 @@ func (r *relays) finishEdge(index int, summaries []*summary.Summary, config *Con
 			own.usage.add(RelayReport{BundledEdgeCount: 1, ReplacedBytes: summaries[member.Edge-1].EncodedSize, FeedBytes: group[index].ByteCount})
 			summaries[member.Edge-1] = member.Summary
 		}
+		start = time.Now()
 	}
 	return nil
 }

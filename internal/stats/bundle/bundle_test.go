@@ -241,3 +241,29 @@ func FuzzBundle(f *testing.F) {
 		}
 	})
 }
+
+// The edges allow no rounding, and the sum of their tables exceeds summary.MaxBytes.
+func TestSiteIsSplitBeforeItsTablesAreCoarsened(t *testing.T) {
+	const edgeCount, keyCount = 4, 60_000
+	random := newRandom()
+	var edges []testEdge
+	for id := range traffic.EdgeID(edgeCount) {
+		edge := testEdge{id: 1 + id, weight: 1, schema: &singleSchema, maxError: 1e6, directions: traffic.BothDirections}
+		for index := range uint64(keyCount) {
+			edge.flows = append(edge.flows, flow{1 + uint64(id) + edgeCount*(8*index+random.Uint64N(8)), 1 + random.Uint64N(1000), 60 + random.Uint64N(1400)})
+		}
+		edges = append(edges, edge)
+	}
+	memberCount := 0
+	for group, sealed := range bundle.SealGroups(parseFeeds(t, edges, random), random) {
+		members, err := bundle.Decode(sealed)
+		testkit.RequireNoError(t, err)
+		if table := &members[0].Member.Site.Tables[0]; table.EntryCount != len(group)*keyCount || table.Quantum() > 1 {
+			t.Errorf("a bundle of %d edges has %d keys at the quantum %g, expected %d exact ones", len(group), table.EntryCount, table.Quantum(), len(group)*keyCount)
+		}
+		memberCount += len(members)
+	}
+	if memberCount != edgeCount {
+		t.Errorf("the bundles have %d members, expected %d", memberCount, edgeCount)
+	}
+}

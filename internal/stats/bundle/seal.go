@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -40,15 +41,43 @@ func Partition(feeds []*Feed) (groups [][]*Feed) {
 // sumsPools has *aggregate.Sums. It is indexed by the position of a table, since the dimensions differ in their number of keys.
 var sumsPools [8]sync.Pool
 
+// SealGroups yields each group of Partition with its bundle. It halves a group whose tables would exceed summary.MaxBytes at
+// the quantum that its members allow. A group of one feed has an empty bundle, since its edge should send its own summary.
+func SealGroups(feeds []*Feed, random *rand.Rand) iter.Seq2[[]*Feed, Bundle] {
+	return func(yield func([]*Feed, Bundle) bool) {
+		for groups := Partition(feeds); len(groups) > 0; {
+			group := groups[0]
+			groups = groups[1:]
+			var sealed Bundle
+			var isCoarsened bool
+			if len(group) > 1 {
+				sealed, isCoarsened = sealGroup(group, random)
+			}
+			if isCoarsened {
+				groups = append(groups, group[:len(group)/2], group[len(group)/2:])
+			} else if !yield(group, sealed) {
+				return
+			}
+		}
+	}
+}
+
 // Seal returns the bundle of feeds, which is a group of Partition or any part of one that is not empty. Records is in the
 // order of feeds. To choose between two results by their counts would bias those, but to repeat Seal for fewer feeds does not.
 func Seal(feeds []*Feed, random *rand.Rand) Bundle {
+	sealed, _ := sealGroup(feeds, random)
+	return sealed
+}
+
+// sealGroup is Seal. isCoarsened is as in summary.SealSite, and follows from discarded trials.
+func sealGroup(feeds []*Feed, random *rand.Rand) (_ Bundle, isCoarsened bool) {
 	var b Bundle
 	for _, feed := range feeds {
 		b.Records = append(b.Records, feed.Record)
 	}
 	directions := feeds[0].member.Directions.List()
 	sections, seeds := make([][]byte, len(directions)), [2]uint64{random.Uint64(), random.Uint64()}
+	areCoarsened := make([]bool, len(directions))
 	parallel.Run(len(directions), func(index int) {
 		direction := directions[index]
 		options := summary.SiteOptions{ByteLimit: summary.MaxBytes / len(directions)}
@@ -58,13 +87,13 @@ func Seal(feeds []*Feed, random *rand.Rand) Bundle {
 			samples[i], allowances[i] = feed.samples[direction], feed.allowances[direction]
 		}
 		options.Quantum = poolAllowances(allowances)
-		sections[index] = sealDirection(options, samples, rand.New(rand.NewPCG(seeds[0]+uint64(direction), seeds[1])))
+		sections[index], areCoarsened[index] = sealDirection(options, samples, rand.New(rand.NewPCG(seeds[0]+uint64(direction), seeds[1])))
 	})
 	b.Tables = sections[0]
 	for _, section := range sections[1:] {
 		b.Tables, _ = summary.Join(b.Tables, section) // The sections have one identity, and ascend.
 	}
-	return b
+	return b, slices.Contains(areCoarsened, true)
 }
 
 // poolAllowances returns the quantum of a bundle. The largest of the members' own quanta adds no more variance than
@@ -84,7 +113,7 @@ func poolAllowances(allowances []Allowance) float64 {
 }
 
 // sealDirection adds samples, which parallels options.Members.
-func sealDirection(options summary.SiteOptions, samples [][]summary.Samples, random *rand.Rand) []byte {
+func sealDirection(options summary.SiteOptions, samples [][]summary.Samples, random *rand.Rand) (encoded []byte, isCoarsened bool) {
 	tables := options.Members[0].Tables
 	sums, entries := make([]*aggregate.Sums, len(tables)), make([][]summary.Entry, len(tables))
 	parallel.Run(len(tables), func(index int) {
@@ -104,9 +133,9 @@ func sealDirection(options summary.SiteOptions, samples [][]summary.Samples, ran
 		}
 		entries[index] = sums[index].TakeEntries()
 	})
-	encoded := summary.SealSite(options, entries, random)
+	encoded, isCoarsened = summary.SealSite(options, entries, random)
 	for index, used := range sums {
 		sumsPools[index%len(sumsPools)].Put(used)
 	}
-	return encoded
+	return encoded, isCoarsened
 }

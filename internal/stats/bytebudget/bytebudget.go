@@ -92,7 +92,8 @@ func (s Share) ComputeTotalBytes(u Usage) float64 {
 	return s.OwnFactor*u.UsualBytes + s.EqualBytes*u.EdgeCount + u.ContentBytes
 }
 
-// heavyEntryBytes is the room for each heavy key beyond the usual ones, such as those of a crowd that arrives during a flood.
+// heavyEntryBytes is the room for each heavy key beyond the usual ones, such as those of a crowd that arrives during a
+// flood. Each added customer has it too, so that a flood across many idle customers leaves them their quantum.
 const heavyEntryBytes = 6
 
 // ComputeLimit returns the summary.Budget.LimitBytes of an epoch with the given keys, or 0 for no limit.
@@ -108,7 +109,7 @@ func (s Share) ComputeLimit(usual Profile, keys KeyCounts) int {
 		if usual.Bytes == 0 {
 			byteCount += s.OwnFactor * s.AssumedBytes
 		}
-		byteCount += heavyEntryBytes * keys.countAddedHeavyKeys(usual.KeyCounts)
+		byteCount += heavyEntryBytes * (keys.countAddedHeavyKeys(usual.KeyCounts) + max(keys.Customers-usual.Customers, 0))
 	}
 	return int(min(max(byteCount, MinShareBytes), 1<<30))
 }

@@ -171,8 +171,7 @@ func TestKnownBugSuddenGrowthOfFlatTrafficIsAFlood(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and fails once the flood is recognized.
-func TestKnownBugExporterWithALowRateHidesAnothersFlood(t *testing.T) {
+func TestExporterWithALowRateDoesNotHideAnothersFlood(t *testing.T) {
 	countKeys := func(floodKeyCount uint64) KeyCounts {
 		table := sketch.Table{Dimension: traffic.SrcPrefix, Entries: []sketch.Entry{{Count: 1}}}
 		for index := range floodKeyCount {
@@ -180,7 +179,7 @@ func TestKnownBugExporterWithALowRateHidesAnothersFlood(t *testing.T) {
 		}
 		return CountKeys(&sketch.Measurement{Probability: 1, Totals: sketch.Totals{ExporterRate: 4096}, Tables: []sketch.Table{table}})
 	}
-	if countKeys(100_000).IsFlood(countKeys(0)) {
-		t.Error("the flood is recognized, so the bug is gone: make this a regression test, and remove its known issue")
+	if actual := countKeys(100_000); !actual.IsFlood(countKeys(0)) {
+		t.Errorf("the keys are %+v, expected a flood", actual)
 	}
 }

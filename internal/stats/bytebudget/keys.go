@@ -2,6 +2,7 @@ package bytebudget
 
 import (
 	"math"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -16,6 +17,8 @@ type KeyCounts struct {
 	Outliers float64 `json:"outliers"`
 	// SampleWeight is the packets that one sample stands for, or 0 if that is unknown.
 	SampleWeight float64 `json:"sample_weight"`
+	// Customers is the result of CountCustomers.
+	Customers float64 `json:"customers,omitempty"`
 }
 
 const minRepeatedCount = 10
@@ -41,12 +44,42 @@ const (
 func (k KeyCounts) IsFlood(usual KeyCounts) bool {
 	explainedCount := distinctPerHeavyKey*k.countAddedHeavyKeys(usual) + distinctPerReplacedKey*min(k.Repeated, usual.Repeated)
 	// At a higher sampling rate, the usual traffic has more distinct keys, at most in proportion.
-	rateFactor := max(usual.SampleWeight/max(k.SampleWeight, 1), 1)
-	return k.Distinct > distinctTolerance*rateFactor*usual.Distinct+minFloodKeyCount+explainedCount
+	return k.Distinct > distinctTolerance*k.computeRateFactor(usual)*usual.Distinct+minFloodKeyCount+explainedCount
+}
+
+// computeRateFactor returns the rise of the sampling rate since usual, or 1.
+func (k KeyCounts) computeRateFactor(usual KeyCounts) float64 {
+	return max(usual.SampleWeight/max(k.SampleWeight, 1), 1)
 }
 
 // CountKeys returns the counts of a measurement. No key is counted in a count sketch, whose entries are not keys.
-func CountKeys(measurement *sketch.Measurement) (keys KeyCounts) {
+func CountKeys(measurement *sketch.Measurement) KeyCounts { return countKeys(measurement, 1) }
+
+// RecountHeavyKeys returns k, the counts of measurement, with the heavy keys that the sampling rate of usual
+// would show. At a finer rate more of the usual keys repeat, and each of those would explain many random ones.
+func (k KeyCounts) RecountHeavyKeys(measurement *sketch.Measurement, usual KeyCounts) KeyCounts {
+	if rateFactor := k.computeRateFactor(usual); rateFactor*minRepeatedCount >= minRepeatedCount+0.5 {
+		scaled := countKeys(measurement, rateFactor)
+		k.Repeated, k.Outliers = scaled.Repeated, scaled.Outliers
+	}
+	return k
+}
+
+// CountCustomers returns the expected entries in the measurement's table of customers, after rounding to quantum packets.
+func CountCustomers(measurement *sketch.Measurement, quantum float64) (count float64) {
+	for i := range measurement.Tables {
+		if table := &measurement.Tables[i]; table.Dimension == traffic.Customer && measurement.Schema.ListsKeys() {
+			quantumCount := max(quantum*measurement.Probability, 1)
+			for j := range table.Entries {
+				count += min(float64(table.Entries[j].Count)/quantumCount, 1)
+			}
+		}
+	}
+	return count
+}
+
+// countKeys is CountKeys, for which a heavy key needs rateFactor times minRepeatedCount samples.
+func countKeys(measurement *sketch.Measurement, rateFactor float64) (keys KeyCounts) {
 	exporterRate := uint64(max(measurement.ExporterRate, 1))
 	if measurement.Probability > 0 {
 		keys.SampleWeight = float64(exporterRate) / measurement.Probability
@@ -54,18 +87,29 @@ func CountKeys(measurement *sketch.Measurement) (keys KeyCounts) {
 	for i := range measurement.Tables {
 		table := &measurement.Tables[i]
 		if measurement.Schema.ListsKeys() && (table.Dimension == traffic.SrcPrefix || table.Dimension == traffic.DstPort) {
-			keys.addTable(table, exporterRate)
+			keys.addTable(table, exporterRate, int(math.Round(rateFactor*minRepeatedCount)))
 		}
 	}
 	return keys
 }
 
-func (k *KeyCounts) addTable(table *sketch.Table, exporterRate uint64) {
-	// An exporter's sample adds its rate to a count. exporterRate is the highest of several, so a lower count replaces it.
-	countPerSample := exporterRate
-	for i := 0; i < len(table.Entries) && countPerSample > 1; i++ {
-		countPerSample = min(countPerSample, max(table.Entries[i].Count, 1))
+// findCountPerSample returns what a sample adds to most counts of table. An exporter's sample adds its rate, and
+// exporterRate is the highest of several. Most keys have one sample, so the lower quartile shows a lower rate.
+func findCountPerSample(table *sketch.Table, exporterRate uint64) uint64 {
+	const maxProbeCount = 256
+	if exporterRate == 1 || len(table.Entries) == 0 {
+		return exporterRate
 	}
+	counts := make([]uint64, 0, maxProbeCount)
+	for i := 0; i < len(table.Entries); i += 1 + len(table.Entries)/maxProbeCount {
+		counts = append(counts, table.Entries[i].Count)
+	}
+	slices.Sort(counts)
+	return min(max(counts[len(counts)/4], 1), exporterRate)
+}
+
+func (k *KeyCounts) addTable(table *sketch.Table, exporterRate uint64, repeatedCount int) {
+	countPerSample := findCountPerSample(table, exporterRate)
 	// Compaction has raised the lowest count from one sample's to the threshold, so the histogram starts there.
 	threshold := max(table.Threshold, countPerSample)
 	var histogram [1024]int
@@ -81,7 +125,7 @@ func (k *KeyCounts) addTable(table *sketch.Table, exporterRate uint64) {
 	// Equally likely keys have Poisson counts, which stay within six deviations.
 	mean := float64(median + 1)
 	firstOutlier := min(int(mean+6*math.Sqrt(mean))+2, len(histogram)-1)
-	for index := minRepeatedCount - 1; index < len(histogram); index++ {
+	for index := min(repeatedCount, len(histogram)) - 1; index < len(histogram); index++ {
 		if k.Repeated += float64(histogram[index]); index >= firstOutlier {
 			k.Outliers += float64(histogram[index])
 		}

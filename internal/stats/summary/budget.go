@@ -89,7 +89,7 @@ func (e *encoder) encodeLimited(header *Header, singles, pairs []sketch.Table, o
 	pairOptions := options
 	pairOptions.Listing, pairOptions.SkipsTrials = nil, true
 	e.fitQuanta(header, singles, &options, limit-float64(len(e.data)-header.KeyList.CountContentBytes()))
-	e.appendTables(header, singles, options, computeSingleByteLimit(options, pairs)-len(e.data))
+	e.appendTables(header, singles, options, computeSingleByteLimit(header, options, pairs)-len(e.data))
 	// The bound on the pairs' size is about twice that size.
 	pairOptions.ByteLimit = MaxBytes
 	e.appendTables(header, pairs, pairOptions, max(int(2*pairShare*float64(header.Budget.LimitBytes)), minPairBytes))

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -8,10 +9,16 @@ import (
 // It is a string so that a Header stays comparable, and few readers decode it.
 type InterfaceList string
 
-// encodeInterfaces returns the list of totals, or an empty one unless they are complete and take at most byteLimit, if that is not 0.
-// The first number is 0 for a sole interface, whose totals are those of h. Each name repeats a prefix of the previous one.
-func (h *Header) encodeInterfaces(totals traffic.InterfaceTotals, byteLimit int) InterfaceList {
-	if len(totals) == 0 || !totals.IsComplete(h.PacketCount) {
+// ComputeMinByteLimit returns the least Options.ByteLimit at which a summary of measurement has the totals of its interfaces.
+func ComputeMinByteLimit(measurement *sketch.Measurement) int {
+	return len(encodeInterfaces(measurement)) + minTableBytes
+}
+
+// encodeInterfaces returns the list of the totals of measurement, or an empty one unless they are complete. The first
+// number is 0 for a sole interface, whose totals are those of the header. Each name repeats a prefix of the previous one.
+func encodeInterfaces(measurement *sketch.Measurement) InterfaceList {
+	totals := measurement.Interfaces
+	if len(totals) == 0 || !totals.IsComplete(measurement.PacketCount) {
 		return ""
 	}
 	if len(totals) == 1 {
@@ -26,9 +33,6 @@ func (h *Header) encodeInterfaces(totals traffic.InterfaceTotals, byteLimit int)
 		}
 		data = appendSection(appendUvarints(data, uint64(sharedBytes)), []byte(total.Name[sharedBytes:]))
 		data, previous = appendUvarints(data, total.PacketCount, total.ByteCount), total.Name
-	}
-	if byteLimit > 0 && len(data) > byteLimit {
-		return ""
 	}
 	return InterfaceList(data)
 }

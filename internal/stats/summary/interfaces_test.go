@@ -52,3 +52,30 @@ func TestDecodeRefusesInvalidInterfaces(t *testing.T) {
 		}
 	}
 }
+
+func TestInterfacesOutrankTablesWithinTheByteLimit(t *testing.T) {
+	const interfaceCount, keyCount = 2000, 40_000
+	random := rand.New(rand.NewPCG(1, 2))
+	measurement := sketch.Measurement{Probability: 1, Totals: sketch.Totals{PacketCount: keyCount, ByteCount: 100 * keyCount}}
+	measurement.Merge(sketch.Statistics{SampledCount: keyCount, MinSampledBytes: 100, MaxSampledBytes: 100})
+	for index := range interfaceCount {
+		measurement.Interfaces = measurement.Interfaces.Add(traffic.InterfaceTotal{Name: fmt.Sprint("port", index), PacketCount: keyCount / interfaceCount, ByteCount: 100 * keyCount / interfaceCount})
+	}
+	measurement.Tables = []sketch.Table{{Dimension: traffic.DstPort}, {Dimension: traffic.CustomerDstPort}}
+	for index := range measurement.Tables {
+		for port := range uint64(keyCount) {
+			measurement.Tables[index].Entries = append(measurement.Tables[index].Entries, sketch.Entry{Key: traffic.Key{Value: 1 + port}, Count: 1, Bytes: 100})
+		}
+	}
+	minLimit := ComputeMinByteLimit(&measurement)
+	for _, byteLimit := range []int{minLimit - 1, minLimit, minLimit + 5000} {
+		encoded := Seal(Options{Schema: sketch.Schema{Kind: traffic.SketchKeyed}, ByteLimit: byteLimit}, measurement, random)
+		decoded, err := Decode(encoded)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if totals, _ := decoded.ListInterfaces(); len(encoded) > byteLimit || slices.Equal(totals, measurement.Interfaces) != (byteLimit >= minLimit) {
+			t.Errorf("under a limit of %d bytes the summary has %d, and %d interfaces; expected all from a limit of %d", byteLimit, len(encoded), len(totals), minLimit)
+		}
+	}
+}

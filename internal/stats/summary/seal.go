@@ -21,7 +21,8 @@ type Options struct {
 	// A Quantum of at most one sample's weight rounds no count.
 	Quantum float64
 	// ByteLimit raises the quantum until the summary fits, and until the pairs are at most
-	// a quarter of it. 0 sets no limit of either kind; Decode may then refuse the summary.
+	// a quarter of it. 0 sets no limit of either kind; Decode may then refuse the summary. The totals
+	// of interfaces cannot be rounded, so they take their part first, if that leaves minTableBytes.
 	ByteLimit int
 	// SkipsTrials raises the quantum by a bound on the size alone, as for the pairs of any summary. That
 	// saves the time of the trial encodings, but may leave over half of ByteLimit unused.
@@ -53,6 +54,12 @@ func Seal(options Options, measurement sketch.Measurement, random *rand.Rand) []
 // SealAndMeasure is Seal. unlimitedBytes is the size that the summary has without Budget.LimitBytes and without
 // the content of key lists. It is 0 for a missing epoch.
 func SealAndMeasure(options Options, measurement sketch.Measurement, random *rand.Rand) (encoded []byte, unlimitedBytes int) {
+	encoded, unlimitedBytes, _ = sealMeasurement(options, measurement, random)
+	return encoded, unlimitedBytes
+}
+
+// sealMeasurement is SealAndMeasure. isCoarsened is set if Options.ByteLimit has raised the quantum of the single fields.
+func sealMeasurement(options Options, measurement sketch.Measurement, random *rand.Rand) (encoded []byte, unlimitedBytes int, isCoarsened bool) {
 	header := Header{
 		Edge: options.Edge, Epoch: measurement.Epoch, InstanceID: options.InstanceID,
 		Directions: traffic.DirectionSet(0).With(measurement.Direction), Direction: measurement.Direction,
@@ -68,12 +75,15 @@ func SealAndMeasure(options Options, measurement sketch.Measurement, random *ran
 		header.MinSampledBytes, header.MaxSampledBytes = 0, header.MaxPacketBytes
 	}
 	if header.Missing != "" {
-		return header.appendDirection(header.appendIdentity(nil)), 0
+		return header.appendDirection(header.appendIdentity(nil)), 0, false
 	}
-	header.Interfaces = header.encodeInterfaces(measurement.Interfaces, options.ByteLimit/2)
+	if list := encodeInterfaces(&measurement); options.ByteLimit == 0 || len(list) <= max(options.ByteLimit-minTableBytes, options.ByteLimit/2) {
+		header.Interfaces = list
+	}
 
 	e := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(e)
+	e.isCoarsened = false
 	e.random.Seed(random.Uint64(), random.Uint64())
 	var singles, pairs []sketch.Table
 	for _, table := range measurement.Tables {
@@ -98,12 +108,12 @@ func SealAndMeasure(options Options, measurement sketch.Measurement, random *ran
 		header.Budget.LimitBytes = limit
 		e.encodeLimited(&header, singles, pairs, options)
 	}
-	return slices.Clone(e.data), unlimitedBytes
+	return slices.Clone(e.data), unlimitedBytes, e.isCoarsened
 }
 
 // encodeUnlimited sets e.data to the summary without Budget.LimitBytes, and returns its size without the content of key lists.
 func (e *encoder) encodeUnlimited(header *Header, singles, pairs []sketch.Table, options Options) (byteCount int) {
-	listing, tableCount, byteLimit := options.Listing, len(singles)+len(pairs), computeSingleByteLimit(options, pairs)
+	listing, tableCount, byteLimit := options.Listing, len(singles)+len(pairs), computeSingleByteLimit(header, options, pairs)
 	hasLists := listing != nil && header.findKind().ListsKeys()
 	if header.KeyList = (ListReference{}); hasLists && listing.IsStandby {
 		header.KeyList = listing.newReference(0, false, options.ByteLimit)
@@ -113,7 +123,11 @@ func (e *encoder) encodeUnlimited(header *Header, singles, pairs []sketch.Table,
 	plain.Listing = nil
 	entryBytes := e.appendTables(header, singles, plain, byteLimit-len(e.data))
 	// The pairs' room follows from the encoding without a list, so that a list costs them no precision.
-	pairBytes := max((len(e.data)-header.KeyList.CountContentBytes())/3, minPairBytes)
+	pairBytes := (len(e.data) - header.KeyList.CountContentBytes()) / 3
+	if options.ByteLimit > 0 {
+		pairBytes = min(pairBytes, min(options.ByteLimit, MaxBytes)-byteLimit)
+	}
+	pairBytes = max(pairBytes, minPairBytes)
 	if hasLists && !listing.IsStandby {
 		e.replaceWithListed(header, tableCount, singles, options, byteLimit, entryBytes)
 	}
@@ -123,10 +137,10 @@ func (e *encoder) encodeUnlimited(header *Header, singles, pairs []sketch.Table,
 }
 
 // computeSingleByteLimit returns the part of options.ByteLimit that is for the header and the single fields.
-func computeSingleByteLimit(options Options, pairs []sketch.Table) int {
+func computeSingleByteLimit(header *Header, options Options, pairs []sketch.Table) int {
 	byteLimit := min(options.ByteLimit, MaxBytes)
 	if len(pairs) > 0 {
-		byteLimit -= byteLimit / 4
+		byteLimit -= (byteLimit - len(header.Interfaces)) / 4
 	}
 	return byteLimit
 }
@@ -153,6 +167,9 @@ func Join(first, second []byte) ([]byte, error) {
 // minPairBytes is the room of the pairs in a summary too small for a quarter of it to be useful.
 const minPairBytes = 256
 
+// minTableBytes is the part of Options.ByteLimit that the totals of interfaces must leave to the header and the tables.
+const minTableBytes = 2048
+
 // encoder holds the buffers of one Seal.
 type encoder struct {
 	random    rand.PCG
@@ -164,6 +181,8 @@ type encoder struct {
 	promotedSizeCodes []uint8
 	// shortFactor is that of the Options of appendTables.
 	shortFactor float64
+	// isCoarsened is set once trials have raised a quantum for Options.ByteLimit.
+	isCoarsened bool
 }
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
@@ -211,7 +230,8 @@ func (e *encoder) appendTables(header *Header, sources []sketch.Table, options O
 		if options.SkipsTrials {
 			quantum = safeQuantum
 		}
-		quantum = e.findQuantumByTrials(tables, sources, quantum, safeQuantum, byteBudget)
+		fitted := e.findQuantumByTrials(tables, sources, quantum, safeQuantum, byteBudget)
+		e.isCoarsened, quantum = e.isCoarsened || fitted > quantum, fitted
 	}
 	return e.encodeTables(tables, sources, quantum)
 }

@@ -31,7 +31,8 @@ type SiteOptions struct {
 
 // SealSite rounds the sum of the members' counts, and encodes it as one direction. sums has the entries of each
 // of the members' tables, without their watched keys and without the variance of compaction. Join joins the results.
-func SealSite(options SiteOptions, sums [][]Entry, random *rand.Rand) []byte {
+// isCoarsened is set if ByteLimit has raised the quantum of the single fields above Quantum.
+func SealSite(options SiteOptions, sums [][]Entry, random *rand.Rand) (encoded []byte, isCoarsened bool) {
 	first := options.Members[0]
 	// The members' headers state the totals and the loss, so the site adds none to a scope.
 	measurement, sampleWeight := sketch.Measurement{Epoch: first.Epoch, Direction: first.Direction}, 1.0
@@ -58,7 +59,8 @@ func SealSite(options SiteOptions, sums [][]Entry, random *rand.Rand) []byte {
 		measurement.Tables = append(measurement.Tables, table)
 		sealOptions.UnroundedKeys[dimension] = listCommonWatchedKeys(options.Members, index)
 	}
-	return Seal(sealOptions, measurement, random)
+	encoded, _, isCoarsened = sealMeasurement(sealOptions, measurement, random)
+	return encoded, isCoarsened
 }
 
 // sumCompaction returns the compaction of the members' tables at index, in counts of siteWeight packets.

@@ -33,7 +33,8 @@ func listVariedTables(t *testing.T) (tables []Table) {
 	for i := range member.Tables {
 		sums = append(sums, decodeEntries(t, &member.Tables[i]))
 	}
-	site, err := DecodeSite(SealSite(SiteOptions{Members: []*Summary{member}}, sums, newRandom(1)), []*Summary{member})
+	siteTables, _ := SealSite(SiteOptions{Members: []*Summary{member}}, sums, newRandom(1))
+	site, err := DecodeSite(siteTables, []*Summary{member})
 	if err != nil || !site.Tables[0].hasSlopeCodes() {
 		t.Fatalf("DecodeSite has returned %v, expected tables with slope codes", err)
 	}
