@@ -26,7 +26,7 @@ func setRepositoryAction(command *cobra.Command, action func(context.Context, *b
 		if err != nil {
 			return err
 		}
-		repository, err := backups.Open(config.Backups, config.Shard, member)
+		repository, err := backups.Open(command.Context(), config.Backups, config.Shard, member)
 		if err != nil {
 			return err
 		}

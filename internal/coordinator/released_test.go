@@ -80,7 +80,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 // checkScheduledBackup expects the archive's answers from the newest of its scheduled backups.
 func checkScheduledBackup(t *testing.T, archive string) {
 	fixture := extractArchive(t, archive)
-	repository := must(backups.Open(backups.Config{Directory: filepath.Join(fixture, "scheduled")}, 0, replica.Config{}))
+	repository := must(backups.Open(t.Context(), backups.Config{Directory: filepath.Join(fixture, "scheduled")}, 0, replica.Config{}))
 	var fetched bytes.Buffer
 	testkit.RequireNoError(t, repository.Fetch(t.Context(), must(repository.List(t.Context()))[0], &fetched))
 	node := startReleasedCluster(t, fixture, func(directory string, now time.Time) error { return replica.Restore(directory, "a", &fetched, now) })

@@ -58,7 +58,7 @@ func TestScheduledBackupSurvivesAFailureAndARestartAndRestores(t *testing.T) {
 
 		member, err := config.LoadReplicaConfig()
 		testkit.RequireNoError(t, err)
-		repository, err := backups.Open(config.Backups, 0, member)
+		repository, err := backups.Open(t.Context(), config.Backups, 0, member)
 		testkit.RequireNoError(t, err)
 		latest, err := repository.Find(t.Context(), backups.LatestID, time.Now())
 		testkit.RequireNoError(t, err)

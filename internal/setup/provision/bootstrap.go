@@ -90,7 +90,7 @@ func checkNoBackupExists(ctx context.Context, config coordinator.Config) error {
 	if err != nil {
 		return err
 	}
-	repository, err := backups.Open(config.Backups, config.Shard, replicaConfig)
+	repository, err := backups.Open(ctx, config.Backups, config.Shard, replicaConfig)
 	if err != nil {
 		return err
 	}

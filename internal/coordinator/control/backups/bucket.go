@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 )
@@ -22,7 +24,7 @@ type bucket interface {
 	deleteObject(ctx context.Context, name string) error
 }
 
-func (c Config) openBucket() (bucket, error) {
+func (c Config) openBucket(ctx context.Context) (bucket, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
@@ -33,40 +35,82 @@ func (c Config) openBucket() (bucket, error) {
 		return nil, errors.New("the coordinator's file has no key backups")
 	}
 	// To create the directory would fill the local disk while a network file system is not mounted.
-	if _, err := os.Stat(c.Directory); err != nil {
+	if _, err := callFileSystem(ctx, objectTimeout, func() (fs.FileInfo, error) { return os.Stat(c.Directory) }); err != nil {
 		return nil, fmt.Errorf("backups.directory must exist: %w", err)
 	}
 	return directoryBucket(c.Directory), nil
 }
 
-type directoryBucket string
+// abandonedCalls counts the calls of callFileSystem that have outlasted their callers.
+var abandonedCalls atomic.Int64
 
-func (d directoryBucket) putObject(_ context.Context, name string, data []byte) error {
-	path := filepath.Join(string(d), name)
-	if err := configfile.CreateDirectory(filepath.Dir(path)); err != nil {
-		return err
+// callFileSystem returns at the end of ctx or of timeout even if call hangs, as on a network file system without its server.
+// Until such a call returns, no other starts, since it could still delete an object that a later backup has written.
+func callFileSystem[T any](ctx context.Context, timeout time.Duration, call func() (T, error)) (result T, _ error) {
+	if abandonedCalls.Load() > 0 {
+		return result, errors.New("an earlier call to backups.directory still hangs")
 	}
-	return configfile.WriteFile(path, data)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("backups.directory has not responded within %s", timeout))
+	defer cancel()
+	var value T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		value, err = call()
+	}()
+	select {
+	case <-done:
+		return value, err
+	case <-ctx.Done():
+	}
+	// A call that is only slow gets to end, so that it does not fail the next backup.
+	select {
+	case <-done:
+	case <-time.After(time.Second):
+		abandonedCalls.Add(1)
+		go func() {
+			<-done
+			abandonedCalls.Add(-1)
+		}()
+	}
+	return result, context.Cause(ctx)
 }
 
-func (d directoryBucket) getObject(_ context.Context, name string) ([]byte, error) {
-	return os.ReadFile(filepath.Join(string(d), name))
+type directoryBucket string
+
+func (d directoryBucket) putObject(ctx context.Context, name string, data []byte) error {
+	path := filepath.Join(string(d), name)
+	_, err := callFileSystem(ctx, objectTimeout, func() (any, error) {
+		if err := configfile.CreateDirectory(filepath.Dir(path)); err != nil {
+			return nil, err
+		}
+		return nil, configfile.WriteFile(path, data)
+	})
+	return err
+}
+
+func (d directoryBucket) getObject(ctx context.Context, name string) ([]byte, error) {
+	return callFileSystem(ctx, objectTimeout, func() ([]byte, error) { return os.ReadFile(filepath.Join(string(d), name)) })
 }
 
 // listObjects includes the temporary files of a process that was killed, which a later backup so deletes.
-func (d directoryBucket) listObjects(_ context.Context, prefix string) (names []string, _ error) {
+func (d directoryBucket) listObjects(ctx context.Context, prefix string) ([]string, error) {
 	root := filepath.Join(string(d), prefix)
-	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			names = append(names, filepath.ToSlash(strings.TrimPrefix(path, root+string(filepath.Separator))))
-		} else if errors.Is(err, fs.ErrNotExist) && path == root {
-			return nil
-		}
-		return err
+	return callFileSystem(ctx, listTimeout, func() (names []string, _ error) {
+		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				names = append(names, filepath.ToSlash(strings.TrimPrefix(path, root+string(filepath.Separator))))
+			} else if errors.Is(err, fs.ErrNotExist) && path == root {
+				return nil
+			}
+			return err
+		})
+		return names, err
 	})
-	return names, err
 }
 
-func (d directoryBucket) deleteObject(_ context.Context, name string) error {
-	return os.Remove(filepath.Join(string(d), name))
+func (d directoryBucket) deleteObject(ctx context.Context, name string) error {
+	_, err := callFileSystem(ctx, objectTimeout, func() (any, error) { return nil, os.Remove(filepath.Join(string(d), name)) })
+	return err
 }

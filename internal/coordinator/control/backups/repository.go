@@ -75,8 +75,8 @@ type Repository struct {
 }
 
 // Open returns the repository that the coordinator with member, of the given shard, uses.
-func Open(config Config, shard int, member replica.Config) (*Repository, error) {
-	opened, err := config.openBucket()
+func Open(ctx context.Context, config Config, shard int, member replica.Config) (*Repository, error) {
+	opened, err := config.openBucket(ctx)
 	suffix := fmt.Sprintf("-%08x", member.AuthorityDigest>>32)
 	return &Repository{opened, shard, url.PathEscape(member.Self.Name) + suffix, suffix}, err
 }

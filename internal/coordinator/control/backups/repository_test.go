@@ -48,7 +48,7 @@ func (s state) read(_ context.Context, visit func(*replicapb.Chunk) error) error
 }
 
 func openRepository(t *testing.T, config Config, name string, authorityDigest uint64) *Repository {
-	repository, err := Open(config, 1, replica.Config{Self: replica.Member{Name: name}, AuthorityDigest: authorityDigest << 32})
+	repository, err := Open(t.Context(), config, 1, replica.Config{Self: replica.Member{Name: name}, AuthorityDigest: authorityDigest << 32})
 	testkit.RequireNoError(t, err)
 	return repository
 }
@@ -181,7 +181,7 @@ func TestConfigNamesItsFault(t *testing.T) {
 		"less than 1m0s":          {Directory: "backups", Interval: time.Second},
 		"must exist":              {Directory: filepath.Join(t.TempDir(), "unmounted")},
 	} {
-		if _, err := config.openBucket(); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := config.openBucket(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%+v has the error %v, expected %q", config, err, expected)
 		}
 	}

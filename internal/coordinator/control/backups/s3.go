@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/url"
+	"os"
 	"path"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"gopkg.in/ini.v1"
 
 	"github.com/rivermark/sketchmon/internal/api"
 )
@@ -55,25 +56,41 @@ func openS3Bucket(text, credentialsFile string) (bucket, error) {
 	}
 	keys := credentials.NewEnvAWS()
 	if credentialsFile != "" {
-		keys = credentials.NewFileAWSCredentials(credentialsFile, "default")
+		if keys, err = readCredentials(credentialsFile); err != nil {
+			return nil, err
+		}
 	}
-	var pathErr *fs.PathError
-	if key, err := keys.GetWithContext(nil); errors.As(err, &pathErr) {
-		return nil, fmt.Errorf("read backups.credentials_file: %w", err)
-	} else if err != nil {
-		// The parser's error quotes the malformed line, which may be the key.
-		return nil, fmt.Errorf("backups.credentials_file %s must have the line [default], and then lines of the form NAME = VALUE", credentialsFile)
-	} else if key.AccessKeyID == "" || key.SecretAccessKey == "" {
+	if key, err := keys.GetWithContext(nil); err != nil || key.AccessKeyID == "" || key.SecretAccessKey == "" {
 		return nil, errors.New("backups.url needs aws_access_key_id and aws_secret_access_key in backups.credentials_file, or those variables in upper case in the environment")
 	}
 	client, err := minio.New(l.host, &minio.Options{Creds: keys, Secure: l.isEncrypted, Region: l.region})
 	return s3Bucket{l, client}, err
 }
 
+// readCredentials keeps a # or ; within a value, as the AWS command line does and the client library does not.
+func readCredentials(path string) (*credentials.Credentials, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read backups.credentials_file: %w", err)
+	}
+	file, err := ini.LoadSources(ini.LoadOptions{IgnoreInlineComment: true, IgnoreContinuation: true}, data)
+	if err != nil || !file.HasSection("default") {
+		// The parser's error quotes the malformed line, which may be the key.
+		return nil, fmt.Errorf("backups.credentials_file %s must have the line [default], and then lines of the form NAME = VALUE", path)
+	}
+	values := file.Section("default").KeysHash()
+	if values["credential_process"] != "" {
+		return credentials.NewFileAWSCredentials(path, "default"), nil
+	}
+	return credentials.NewStaticV4(values["aws_access_key_id"], values["aws_secret_access_key"], values["aws_session_token"]), nil
+}
+
 func (b s3Bucket) putObject(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
 	defer cancel()
-	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{DisableMultipart: true})
+	// A bucket with Object Lock refuses an object without a checksum.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
 	return err
 }
 

@@ -86,7 +86,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 			continue
 		}
 		// Each attempt reads the credentials anew.
-		repository, err := Open(s.config, s.Shard, s.Member)
+		repository, err := Open(ctx, s.config, s.Shard, s.Member)
 		if err == nil {
 			err = s.takeDueBackup(ctx, repository, s.readState, &status.Time)
 		}

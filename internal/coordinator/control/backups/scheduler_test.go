@@ -165,7 +165,7 @@ func TestLatestIsNoBackupThatIsDatedInTheFuture(t *testing.T) {
 func TestMalformedCredentialsAreNotQuoted(t *testing.T) {
 	for _, content := range []string{"wJalrXUtnFEMI\n", "[default]\naws_access_key_id = a\naws_secret_access_key wJalrXUtnFEMI\n"} {
 		config := Config{URL: "http://127.0.0.1:1/bucket", CredentialsFile: testkit.WriteFile(t, "credentials", content)}
-		if _, err := config.openBucket(); err == nil || strings.Contains(err.Error(), "wJalr") {
+		if _, err := config.openBucket(t.Context()); err == nil || strings.Contains(err.Error(), "wJalr") {
 			t.Errorf("the error is %v, expected one without the key", err)
 		}
 	}
