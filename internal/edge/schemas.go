@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -157,6 +158,9 @@ func (s *schemaStore) run(ctx context.Context, link schemaLink, credentialAddres
 		addresses := configuration.GetCoordinatorAddresses()
 		if !isFromLeader {
 			addresses = slices.Concat(addresses, credentialAddresses)
+		} else if !slices.ContainsFunc(addresses, isLoopback) {
+			// An advertised address is for other hosts, and a coordinator's own may not reach it, as behind a NAT.
+			addresses = slices.Concat(addresses, slices.DeleteFunc(slices.Clone(credentialAddresses), func(address string) bool { return !isLoopback(address) }))
 		}
 		if !slices.Equal(addresses, previousAddresses) {
 			wait.Sleep(ctx, addressChanges.Reserve().Delay())
@@ -263,4 +267,9 @@ func (s *schemaStore) listAddresses() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.configuration.GetCoordinatorAddresses()
+}
+
+func isLoopback(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().IsLoopback()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -21,8 +22,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// startUp returns once "up" has printed that it is ready.
-func startUp(t *testing.T, arguments ...string) *exec.Cmd {
+// startUp returns once "up" has printed that it is ready, with the token in the page's address.
+func startUp(t *testing.T, arguments ...string) (_ *exec.Cmd, token string) {
 	command := exec.CommandContext(t.Context(), os.Getenv(executableVariable), append([]string{"up"}, arguments...)...)
 	command.Stderr = t.Output()
 	output, err := command.StdoutPipe()
@@ -30,12 +31,14 @@ func startUp(t *testing.T, arguments ...string) *exec.Cmd {
 	testkit.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if strings.HasPrefix(lines.Text(), "Press Ctrl-C") {
-			return command
+		if _, text, hasToken := strings.Cut(lines.Text(), "/#token="); hasToken {
+			token = text
+		} else if strings.HasPrefix(lines.Text(), "Press Ctrl-C") {
+			return command, token
 		}
 	}
 	t.Fatal("up has ended before it was ready")
-	return nil
+	return nil, ""
 }
 
 func TestUpKeepsItsCountsAcrossARestartAndTakesFurtherEdges(t *testing.T) {
@@ -44,11 +47,16 @@ func TestUpKeepsItsCountsAcrossARestartAndTakesFurtherEdges(t *testing.T) {
 	const frameCount, port = 500, "17700"
 	inputtest.CreateVethPair(t, "out-up", "in-up")
 	directory := t.TempDir()
-	first := startUp(t, "--interface", "in-up", "--directory", directory, "--port", port)
+	first, token := startUp(t, "--interface", "in-up", "--directory", directory, "--port", port)
 	start := traffic.EpochAt(time.Now()).Start()
 	inputtest.SendFrames(t, inputtest.OpenPacketSocket(t, "out-up"), inputtest.BuildUDPFrame("10.0.0.1", "198.51.100.1", 4242, nil), frameCount)
 	end := traffic.EpochAt(time.Now()).End()
-	reader, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:" + port}})
+	stranger, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:" + port}})
+	testkit.RequireNoError(t, err)
+	if _, err := stranger.Query(t.Context(), query.Request{Dimension: traffic.SrcPrefix}); err == nil {
+		t.Error("a client without a token has read the host's traffic")
+	}
+	reader, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:" + port}, Token: token})
 	testkit.RequireNoError(t, err)
 	checkCount := func() error {
 		answer, err := reader.Query(t.Context(), query.Request{Dimension: traffic.DstPort, Keys: []string{"4242"}, Start: start, End: end})
@@ -86,4 +94,20 @@ func TestUpKeepsItsCountsAcrossARestartAndTakesFurtherEdges(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestUpCountsItsHostWhateverAddressesItAdvertises(t *testing.T) {
+	testkit.SkipUnlessSlowTier(t, "takes four epochs")
+	t.Parallel()
+	inputtest.CreateVethPair(t, "out-nat", "in-nat")
+	directory := t.TempDir()
+	first, _ := startUp(t, "--interface", "in-nat", "--directory", directory, "--port", "17710")
+	testkit.RequireNoError(t, first.Process.Signal(syscall.SIGINT))
+	testkit.RequireNoError(t, first.Wait())
+	path := filepath.Join(directory, "cluster", "local", "coordinator.yaml")
+	var config coordinator.Config
+	testkit.RequireNoError(t, configfile.Load(path, &config))
+	config.API = coordinator.Listener{Listen: ":17715", Advertise: "203.0.113.10:17715"}
+	testkit.RequireNoError(t, configfile.Save(path, config))
+	startUp(t, "--interface", "in-nat", "--directory", directory, "--advertise", "203.0.113.10")
 }

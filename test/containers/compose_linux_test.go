@@ -3,8 +3,11 @@ package containers_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,10 +51,16 @@ func TestComposeServiceCountsItsHost(t *testing.T) {
 	userID, err := strconv.Atoi(service.User)
 	testkit.RequireNoError(t, err)
 	inputtest.CreateVethPair(t, "out-compose", "in-compose")
+	volume := t.TempDir()
 	built.start(container{
-		name: "compose", arguments: service.Command, userID: &userID, capabilities: service.Capabilities, mounts: map[string]string{service.Volumes[0].Target: t.TempDir()},
+		name: "compose", arguments: service.Command, userID: &userID, capabilities: service.Capabilities, mounts: map[string]string{service.Volumes[0].Target: volume},
 	})
-	reader, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7700"}})
+	var token []byte
+	testkit.WaitUntil(t, func() (err error) {
+		token, err = os.ReadFile(filepath.Join(volume, "cluster", "local", "read.token"))
+		return err
+	})
+	reader, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7700"}, Token: strings.TrimSpace(string(token))})
 	testkit.RequireNoError(t, err)
 	waitForTraffic(t, reader, "out-compose")
 }

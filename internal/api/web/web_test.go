@@ -123,6 +123,12 @@ func TestFleetViewShowsRegionsEdgesAndTheirPlan(t *testing.T) {
 	p.ExpectText("tbody tr:first-child", "192.0.3.0/24")
 }
 
+func TestPageTakesItsTokenFromTheAddress(t *testing.T) {
+	p := openPage(t, apiserver.Options{ReadToken: "read"}, "/?view=top#token=read")
+	p.ExpectText("main", "192.0.2.0/24")
+	p.Expect(`!location.href.includes("token")`)
+}
+
 func TestPageAsksForTheToken(t *testing.T) {
 	p := openPage(t, apiserver.Options{ReadToken: "read"}, "/?dimension=customer")
 	p.ExpectText("#error", "needs a token")

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
@@ -74,6 +75,25 @@ func (d directory) prepareCoordinator(port int, advertisedHost string) (config c
 	return coordinator.LoadConfig(path)
 }
 
+// newAdminClient reaches the coordinator as its configuration says, which may have changed since the client file was written.
+func newAdminClient(config coordinator.Config) (*client.Client, error) {
+	authority, authorityErr := os.ReadFile(config.AuthorityFile)
+	token, tokenErr := readToken(config.AdminTokenFile)
+	if err := errors.Join(authorityErr, tokenErr); err != nil {
+		return nil, err
+	}
+	// This host may not reach the advertised address, as behind a NAT. The system dials a wildcard address over loopback.
+	dial := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, config.API.Listen)
+	}
+	return client.New(client.Config{URLs: []string{config.APIURL()}, Authority: string(authority), Token: token, Dial: dial})
+}
+
+func readToken(path string) (string, error) {
+	data, err := os.ReadFile(path)
+	return strings.TrimSpace(string(data)), err
+}
+
 func createCluster(clusterDirectory string, port int) error {
 	node, err := provision.ParseNode(fmt.Sprintf("%s=127.0.0.1:%d", localName, port))
 	if err != nil {
@@ -95,7 +115,7 @@ func createCluster(clusterDirectory string, port int) error {
 		return err
 	}
 	defer os.RemoveAll(unfinished)
-	if _, err := provision.Create(provision.Options{Directory: unfinished, Shards: [][]provision.Node{{node}}, AnonymousReads: true}); err != nil {
+	if _, err := provision.Create(provision.Options{Directory: unfinished, Shards: [][]provision.Node{{node}}}); err != nil {
 		return err
 	}
 	return os.Rename(unfinished, clusterDirectory)
@@ -106,6 +126,11 @@ func (d directory) prepareEdge(ctx context.Context, admin *client.Client) error 
 	path := d.formatEdgeConfigPath()
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	enrollContext, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	if err := waitForStatus(enrollContext, admin, func(status api.Status) bool { return status.Ready }); err != nil {
+		return fmt.Errorf("the coordinator is not ready after %s: %w", readyTimeout, err)
 	}
 	name, _ := os.Hostname() // CheckName refuses the empty name.
 	if catalog.CheckName("edge", name) != nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/url"
 	"os"
 	"os/exec"
 	"syscall"
@@ -16,13 +17,14 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/coordinator"
-	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 const (
 	pollInterval = 200 * time.Millisecond
+	// readyTimeout is how long the coordinator, and then the first epoch, may take before that is an error.
+	readyTimeout = time.Minute
 	// edgeStopTimeout lets the edge deliver its spool before the coordinator stops.
 	edgeStopTimeout = 20 * time.Second
 )
@@ -58,7 +60,7 @@ func Run(ctx context.Context, options Options) error {
 		coordinatorResult <- coordinator.Run(coordinatorContext, config, coordinator.Options{Logger: logger})
 		cancel()
 	}()
-	edgeErr := runEdge(ctx, files, config.APIURL(), options)
+	edgeErr := runEdge(ctx, files, config, options)
 	if ctx.Err() != nil {
 		edgeErr = nil
 	}
@@ -67,18 +69,15 @@ func Run(ctx context.Context, options Options) error {
 }
 
 // runEdge enrolls this host at the first run, and counts it in a child process, since an edge tunes its whole Go runtime.
-func runEdge(ctx context.Context, files directory, pageURL string, options Options) error {
-	var clientConfig client.Config
-	if err := configfile.Load(files.formatClientPath(), &clientConfig); err != nil {
-		return err
-	}
-	admin, err := client.New(clientConfig)
+func runEdge(ctx context.Context, files directory, config coordinator.Config, options Options) error {
+	admin, err := newAdminClient(config)
 	if err != nil {
 		return err
 	}
 	defer admin.Close()
-	if !waitForStatus(ctx, admin, func(status api.Status) bool { return status.Ready }) {
-		return ctx.Err()
+	instructions, err := formatInstructions(files, config)
+	if err != nil {
+		return err
 	}
 	if err := files.prepareEdge(ctx, admin); err != nil {
 		return fmt.Errorf("enroll this host: %w", err)
@@ -94,26 +93,51 @@ func runEdge(ctx context.Context, files directory, pageURL string, options Optio
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		if waitForStatus(ctx, admin, func(status api.Status) bool {
-			return status.Latest != nil && status.Latest.Epoch >= firstEpoch && status.Latest.CoveredCount > 0
-		}) {
-			fmt.Fprintf(options.Output, `
-Ready. The web page and the API are at %[1]s
-  Query:       %[3]s top --url %[1]s --watch
-  Administer:  %[3]s fleet list --config %[2]s
-Press Ctrl-C to stop.
-`, pageURL, files.formatClientPath(), os.Args[0])
+		for ctx.Err() == nil {
+			readyContext, cancel := context.WithTimeout(ctx, readyTimeout)
+			err := waitForStatus(readyContext, admin, func(status api.Status) bool {
+				return status.Latest != nil && status.Latest.Epoch >= firstEpoch && status.Latest.CoveredCount > 0
+			})
+			if cancel(); err == nil {
+				fmt.Fprint(options.Output, instructions)
+				return
+			} else if ctx.Err() == nil {
+				fmt.Fprintf(options.Log, "No epoch of this host is counted yet: %v\n", err)
+			}
 		}
 	}()
 	return fmt.Errorf("the edge has stopped: %w", cmp.Or(edge.Wait(), errors.New("its input has ended")))
 }
 
-// waitForStatus reports false if ctx ends first.
-func waitForStatus(ctx context.Context, admin *client.Client, isDone func(api.Status) bool) bool {
+// formatInstructions includes the read token, unless the coordinator needs none.
+func formatInstructions(files directory, config coordinator.Config) (string, error) {
+	pageURL, queryCommand := config.APIURL(), fmt.Sprintf("%s top --url %s --watch", os.Args[0], config.APIURL())
+	if !config.AnonymousReads {
+		token, err := readToken(config.ReadTokenFile)
+		if err != nil {
+			return "", err
+		}
+		pageURL, queryCommand = pageURL+"/#token="+url.QueryEscape(token), fmt.Sprintf("SKETCHMON_TOKEN=%s %s", token, queryCommand)
+	}
+	return fmt.Sprintf(`
+Ready. The web page and the API are at %s
+  Query:       %s
+  Administer:  %s fleet list --config %s
+Press Ctrl-C to stop.
+`, pageURL, queryCommand, os.Args[0], files.formatClientPath()), nil
+}
+
+// waitForStatus returns the last error of a request, or that of ctx, if ctx ends first.
+func waitForStatus(ctx context.Context, admin *client.Client, isDone func(api.Status) bool) error {
+	var lastErr error
 	for wait.Sleep(ctx, pollInterval) {
-		if status, err := admin.Status(ctx); err == nil && isDone(status) {
-			return true
+		status, err := admin.Status(ctx)
+		if err == nil && isDone(status) {
+			return nil
+		}
+		if ctx.Err() == nil {
+			lastErr = err
 		}
 	}
-	return false
+	return cmp.Or(lastErr, ctx.Err())
 }

@@ -21,6 +21,13 @@ export function saveToken(token) {
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
 }
 
+// The address that "sketchmon up" prints has a token in its fragment, which a browser does not send.
+const linkedToken = new URLSearchParams(location.hash.slice(1)).get("token");
+if (linkedToken) {
+  saveToken(linkedToken);
+  history.replaceState(null, "", location.pathname + location.search);
+}
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
 }
