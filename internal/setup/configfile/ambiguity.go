@@ -74,6 +74,7 @@ func findValueType(container reflect.Type, key string) reflect.Type {
 	return nil
 }
 
+// checkScalar quotes no text, which may be a secret.
 func checkScalar(node *yaml.Node, name string, kind reflect.Kind) error {
 	const quoteHint = "put text in double quotes"
 	isNumber := kind >= reflect.Int && kind <= reflect.Float64
@@ -88,11 +89,11 @@ func checkScalar(node *yaml.Node, name string, kind reflect.Kind) error {
 	case node.ShortTag() == "!!null":
 		problem = "has no value, since YAML reads #text as a comment and null as nothing; " + quoteHint + ", or remove the key"
 	case !strings.HasPrefix(node.ShortTag(), "!!"):
-		problem = fmt.Sprintf("starts with %s, which YAML reads as a tag; %s", node.Tag, quoteHint)
+		problem = "starts with !, which YAML reads as a tag; " + quoteHint
 	case isPlain && isNumber && leadingZeroNumber.MatchString(node.Value):
 		problem = fmt.Sprintf("is %s, which may be octal or decimal; remove the leading zeros", node.Value)
 	case isPlain && kind == reflect.String && numberSignText.MatchString(node.LineComment):
-		problem = fmt.Sprintf("is %q, since YAML reads %q as a comment; %s, or put a space after #", node.Value, node.LineComment, quoteHint)
+		problem = "ends before its #, which YAML reads as the start of a comment; " + quoteHint + ", or put a space after #"
 	default:
 		return nil
 	}

@@ -41,17 +41,23 @@ func LoadValidKeys(path string, target any) {
 	_ = yaml.Load(data, target, yaml.WithUniqueKeys(false))
 }
 
-// loadErrorPhrases rewrites the decoder's messages, which name Go types, in the file's terms.
+// loadErrorPhrases rewrites the decoder's messages, which name Go types, in the file's terms. It drops the quoted text
+// that may be a token or a password, and keeps that of a number or a duration.
 var loadErrorPhrases = []struct {
 	pattern     *regexp.Regexp
 	replacement string
 }{
 	{regexp.MustCompile(`^yaml: construct errors: `), ""},
 	{regexp.MustCompile(`<unknown position>: yaml: no documents in stream`), "the file is empty"},
+	{regexp.MustCompile(`field ([^\s:]+):\S+ not found in type [^;]+`), `the key "$1" needs a space after its colon`},
 	{regexp.MustCompile(`field (\S+) not found in type [^;]+`), `unknown key "$1"`},
+	{regexp.MustCompile(`unknown anchor .* referenced`), "a value starts with *, which YAML reads as an alias of an unknown anchor; put text in double quotes"},
 	{regexp.MustCompile(`cannot construct !!\w+ ([^;]+) into (float|u?int)\d*`), "$1 is not a plain number of the required type and range"},
 	{regexp.MustCompile(`cannot construct !!\w+ ([^;]+) into time.Duration`), "$1 is not a duration such as 30m"},
 	{regexp.MustCompile(`cannot construct [^;]+ into \[\][^;]+`), "expected a list"},
+	{regexp.MustCompile("cannot construct \\S+ `[^`]*` into bool"), "expected true or false"},
+	{regexp.MustCompile("cannot construct \\S+ `[^`]*` into [^;]+"), "expected keys with values"},
+	{regexp.MustCompile("cannot construct \\S+ `[^`]*` as a "), "a value does not have the type of its tag "},
 }
 
 func describeLoadError(err error) string {

@@ -1,6 +1,7 @@
 package configfile
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -43,8 +44,8 @@ func TestLoadRefusesAmbiguousValues(t *testing.T) {
 	for text, expected := range map[string]string{
 		"rules:\n- key: #1 Hosting\n  above: 1":     "line 2: key has no value",
 		"rules:\n- key: null":                       "line 2: key has no value",
-		"rules:\n- key: Acme #1":                    `line 2: key is "Acme", since YAML reads "#1" as a comment`,
-		"rules:\n- key: !Bang Hosting":              "line 2: key starts with !Bang",
+		"rules:\n- key: Acme #1":                    "line 2: key ends before its #",
+		"rules:\n- key: !Bang Hosting":              "line 2: key starts with !,",
 		"rules:\n- above:":                          "line 2: above has no value",
 		"rules:\n- above: 010":                      "line 2: above is 010, which may be octal",
 		"rules:\n- row_count: 0_10":                 "line 2: row_count is 0_10, which may be octal",
@@ -64,6 +65,27 @@ func TestLoadRefusesAmbiguousValues(t *testing.T) {
 		}
 		if err := Load(path, &target); (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
 			t.Errorf("Load(%q) returned %v with %+v, expected %q", text, err, target, expected)
+		}
+	}
+}
+
+func TestErrorQuotesNoSecret(t *testing.T) {
+	const secret = "s3cret-pa55word"
+	path := filepath.Join(t.TempDir(), "file.yaml")
+	for _, format := range []string{
+		"token: %s #1", "urls:\n- http://a:%s@b #1", "token: *%s", "token: !%s", "token: !%s a", "token: &%s", "%s", "token:%s", "{token:%s}", "urls: %s", "token: [%s]",
+		"token: {%s}", "token: \"%s", "token: @%s", "inner: %s", "inner: !a %s", "token: !!int %s",
+	} {
+		var target struct {
+			Token string
+			URLs  []string
+			Inner struct{ Token string }
+		}
+		if err := WriteFile(path, fmt.Appendf(nil, format, secret)); err != nil {
+			t.Fatal(err)
+		}
+		if err := Load(path, &target); err == nil || strings.Contains(err.Error(), secret[:4]) {
+			t.Errorf("the error of %q is %v, expected one without the secret", format, err)
 		}
 	}
 }
