@@ -1,4 +1,5 @@
 # Alerts about sketchmon itself, for one cluster. For alerts about traffic, see docs/alerts.md.
+# Each layer is scraped in a job of its own, so the rules about answers keep the label job.
 groups:
   - name: sketchmon-cluster
     rules:
@@ -31,19 +32,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs but does not lead its shard, so another machine has its load. Check it for restarts, a slow disk or a bad link."
       - alert: SketchmonAnswersPartial
-        expr: min(sketchmon_answer_partial) == 1
+        expr: min by (job) (sketchmon_answer_partial) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Answers are partial, so counts may be short and some traffic alerts cannot fire or clear. sketchmon top names the edges.
       - alert: SketchmonEgressAnswersPartial
-        expr: min(sketchmon_egress_answer_partial) == 1 and min(sketchmon_answer_partial) == 0
+        expr: min by (job) (sketchmon_egress_answer_partial) == 1 and min by (job) (sketchmon_answer_partial) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Egress answers are partial, although ingress answers are complete. sketchmon top --direction egress names the edges.
       - alert: SketchmonCoverageLow
-        expr: max(sketchmon_answer_covered_edges / sketchmon_answer_expected_edges) < 0.95
+        expr: max by (job) (sketchmon_answer_covered_edges / sketchmon_answer_expected_edges) < 0.95
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -51,8 +52,8 @@ groups:
       # An edge that counts no egress is a gap of its own kind, which does not count here.
       - alert: SketchmonEgressCoverageLow
         expr: >-
-          max(sum without (reason) (sketchmon_egress_answer_gap_edges{reason!~"direction_not_counted|counted_loss"}) / sketchmon_answer_expected_edges) > 0.05
-          unless max(sketchmon_answer_covered_edges / sketchmon_answer_expected_edges) < 0.95
+          max by (job) (sum without (reason) (sketchmon_egress_answer_gap_edges{reason!~"direction_not_counted|counted_loss"}) / sketchmon_answer_expected_edges) > 0.05
+          unless max by (job) (sketchmon_answer_covered_edges / sketchmon_answer_expected_edges) < 0.95
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -88,7 +89,7 @@ groups:
         annotations:
           summary: "{{ $value }} accuracy targets are unmet, limited by a budget. sketchmon status says which."
       - alert: SketchmonPlanStale
-        expr: min(sketchmon_plan_data_age_seconds) > 60
+        expr: min by (job) (sketchmon_plan_data_age_seconds) > 60
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -189,3 +189,20 @@ tests:
       - expr: count(ALERTS{alertstate="firing", alertname="SketchmonEgressCoverageLow"})
         eval_time: 9m
         exp_samples: [{labels: "{}", value: 1}]
+
+  - name: a complete layer does not hide a partial one
+    interval: 1m
+    input_series:
+      - {series: 'sketchmon_answer_partial{job="default"}', values: 0x20}
+      - {series: 'sketchmon_answer_covered_edges{job="default"}', values: 4x20}
+      - {series: 'sketchmon_answer_expected_edges{job="default"}', values: 4x20}
+      - {series: 'sketchmon_answer_partial{job="routers"}', values: 1x20}
+      - {series: 'sketchmon_egress_answer_partial{job="routers"}', values: 1x20}
+      - {series: 'sketchmon_answer_covered_edges{job="routers"}', values: 3x20}
+      - {series: 'sketchmon_answer_expected_edges{job="routers"}', values: 4x20}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", job!=""})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="SketchmonAnswersPartial", job="routers"}', value: 1}
+          - {labels: '{alertname="SketchmonCoverageLow", job="routers"}', value: 1}
