@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"slices"
+	"strings"
 )
 
 // ProxyConfig describes an authenticating proxy, whose users then need no token. The zero value trusts none.
@@ -21,6 +22,8 @@ func (c ProxyConfig) validate() error {
 		return errors.New("authenticating_proxy needs secret_file, and admin_groups or read_groups")
 	case slices.Contains(groups, ""):
 		return errors.New("authenticating_proxy has a group with an empty name")
+	case slices.ContainsFunc(groups, func(group string) bool { return strings.Contains(group, ",") }):
+		return errors.New("authenticating_proxy has a group with a comma, which separates the groups in the proxy's header; have the proxy send a name without one")
 	}
 	return nil
 }

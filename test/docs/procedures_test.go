@@ -14,7 +14,8 @@ func TestProceduresNameEachFileToEdit(t *testing.T) {
 		page, start string
 		expected    []string
 	}{
-		{"operate.md", "### Replace the authority", []string{"credential file", "`join-token.yaml`", "`credential.yaml`", "`browser-authority.crt`"}},
+		{"operate.md", "### Replace the authority", []string{"credential file", "`.relay`", "`join-token.yaml`", "`credential.yaml`", "`browser-authority.crt`"}},
+		{"recovery.md", "since when changes may be lost", []string{"`fleet list`", "`fleet relay list`", "`fleet token list`", "`token list`"}},
 		{"recovery.md", "sketchmon recover activate --shards", []string{"`peers` of every other coordinator"}},
 	} {
 		_, procedure, _ := strings.Cut(readPage(t, test.page), test.start)
