@@ -87,11 +87,11 @@ func (d *directory) openDisk(name string) (*disk, error) {
 		}
 		return policy, endKey, err
 	}
-	log, err := pebble.Open(d.join(name, logName), logOptions)
+	log, err := openDatabase(d.join(name, logName), logOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.join(name, logName), err)
 	}
-	state, err := pebble.Open(d.join(name, stateName), stateOptions)
+	state, err := openDatabase(d.join(name, stateName), stateOptions)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", d.join(name, stateName), err), log.Close())
 	}
