@@ -549,8 +549,10 @@ type Marker struct {
 	HasIdleRegions bool `protobuf:"varint,8,opt,name=has_idle_regions,json=hasIdleRegions,proto3" json:"has_idle_regions,omitempty"`
 	// Indexed like regions: the part of the revision that each has. Only the own tables of an epoch have it.
 	RegionRevisions []uint32 `protobuf:"varint,9,rep,packed,name=region_revisions,json=regionRevisions,proto3" json:"region_revisions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unless 0, the period has no summary and no other key. Its tables and idle regions are those of this template, once for each epoch of runs.
+	TemplateId    int64 `protobuf:"varint,10,opt,name=template_id,json=templateId,proto3" json:"template_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Marker) Reset() {
@@ -644,6 +646,13 @@ func (x *Marker) GetRegionRevisions() []uint32 {
 		return x.RegionRevisions
 	}
 	return nil
+}
+
+func (x *Marker) GetTemplateId() int64 {
+	if x != nil {
+		return x.TemplateId
+	}
+	return 0
 }
 
 // EpochRun is consecutive epochs whose tables were summed under one configuration.
@@ -1252,7 +1261,7 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
 	"firstEpoch\x12&\n" +
-	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\xe9\x02\n" +
+	"\x0fday_epoch_count\x18\x03 \x01(\rR\rdayEpochCount\"\x8a\x03\n" +
 	"\x06Marker\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0edimension_mask\x18\x02 \x01(\rR\rdimensionMask\x12\x18\n" +
@@ -1262,7 +1271,10 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\tend_epoch\x18\x06 \x01(\x03R\bendEpoch\x12)\n" +
 	"\x10other_dimensions\x18\a \x03(\rR\x0fotherDimensions\x12(\n" +
 	"\x10has_idle_regions\x18\b \x01(\bR\x0ehasIdleRegions\x12)\n" +
-	"\x10region_revisions\x18\t \x03(\rR\x0fregionRevisions\"\xc6\x01\n" +
+	"\x10region_revisions\x18\t \x03(\rR\x0fregionRevisions\x12\x1f\n" +
+	"\vtemplate_id\x18\n" +
+	" \x01(\x03R\n" +
+	"templateId\"\xc6\x01\n" +
 	"\bEpochRun\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +

@@ -14,11 +14,17 @@ func (r *Recorder) describePolicy(state *store.State) *history.Policy {
 	}
 	newest, _ := state.Catalog.NewestContract()
 	budget := r.limits.FindHistoryBudget()
-	return &history.Policy{
+	policy := &history.Policy{
 		FindRegionTarget: func(region string) contract.Target {
 			return newest.SelectTargets(state.Catalog.RegionLabels(region)).Region
 		},
 		TargetBytes: budget.TargetBytes, TableBytes: budget.TableBytes, BillingBytes: budget.BillingBytes,
 		MeasureBytes: r.store.HistoryDB().EstimateDiskUsage,
 	}
+	if state.FeatureVersion >= catalog.FifthFeatureVersion {
+		policy.HasOneRoster = func(epochs history.Range) bool {
+			return max(state.Catalog.RosterEpoch(epochs.Last), state.Catalog.Schema(epochs.Last).FirstEpoch) <= epochs.First
+		}
+	}
+	return policy
 }

@@ -41,6 +41,8 @@ type Policy struct {
 	TableBytes int64
 	// BillingBytes is at least TableBytes. Beyond it, the five-minute periods, the days and the archive are evicted too.
 	BillingBytes int64
+	// HasOneRoster reports whether all of epochs have one roster and one schema. It is nil while a member could not read templates.
+	HasOneRoster func(epochs Range) bool
 	// MeasureBytes is pebble.DB.EstimateDiskUsage.
 	MeasureBytes func(start, end []byte) (uint64, error)
 }

@@ -41,12 +41,20 @@ func (c *commandBuffer) reset(prefix []byte) {
 	c.start, c.recordCount = len(prefix), 0
 }
 
-func (c *commandBuffer) setKey(key, value []byte) {
+// setKey returns the bytes that it has added.
+func (c *commandBuffer) setKey(key, value []byte) int {
+	start := len(c.data)
 	c.appendRecord(pebble.InternalKeyKindSet, key, value)
+	return len(c.data) - start
 }
 
 func (c *commandBuffer) deleteRange(first, end []byte) {
 	c.appendRecord(pebble.InternalKeyKindRangeDelete, first, end)
+}
+
+// deletePeriods deletes the periods of l that start in epochs.
+func (c *commandBuffer) deletePeriods(l level, epochs Range) {
+	c.deleteRange(period{level: l, first: epochs.First}.buildMarkerKey(), period{level: l, first: epochs.Last + 1}.buildMarkerKey())
 }
 
 func (c *commandBuffer) setMessage(key []byte, message proto.Message) error {

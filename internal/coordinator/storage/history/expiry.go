@@ -70,6 +70,10 @@ func (u *update) deleteExpired(horizon traffic.Epoch) error {
 			return err
 		}
 	}
+	// A template is written no earlier than its epochs, and no period outlasts the archive.
+	if err := u.deletePeriods(templateLevel, []Range{{0, findFirstTemplate(retained.findOldest(archiveLevel)) - 1}}); err != nil {
+		return err
+	}
 	u.editIndex(func(index *historypb.Index) { index.HorizonEpoch = int64(horizon) })
 	return u.commit()
 }
@@ -79,7 +83,7 @@ func (u *update) deletePeriods(l level, ranges []Range) error {
 	first, err := findFirstStored(u.db, l)
 	for _, epochs := range ranges {
 		if epochs.First = max(epochs.First, first); err == nil && epochs.First <= epochs.Last {
-			u.command.deleteRange(period{level: l, first: epochs.First}.buildMarkerKey(), period{level: l, first: epochs.Last + 1}.buildMarkerKey())
+			u.command.deletePeriods(l, epochs)
 		}
 	}
 	return err

@@ -85,7 +85,7 @@ func (c *commandBuffer) writeIdleRegions(p period, idle idleRegions, marker, pre
 }
 
 // scanIdleRegions visits the idle regions of p and direction in ascending order: all of them, or only name unless that is empty.
-func scanIdleRegions(db pebble.Reader, p period, direction traffic.Direction, name string, visit func(*historypb.IdleRegion)) (err error) {
+func scanIdleRegions(db pebble.Reader, p storedRecord, direction traffic.Direction, name string, visit func(*historypb.IdleRegion)) (err error) {
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: append(p.buildIdleKey(direction, entriesPart), name...), UpperBound: p.buildIdleKey(direction, partCount)})
 	if err != nil {
 		return err
@@ -102,6 +102,7 @@ func scanIdleRegions(db pebble.Reader, p period, direction traffic.Direction, na
 		}
 		for _, region := range block.GetRegions() {
 			if name == "" || region.GetRegion() == name {
+				p.repeatRegion(region)
 				visit(region)
 			}
 		}
@@ -131,8 +132,10 @@ func addIdleGaps(tally *coverage.Tally, region *historypb.IdleRegion, isEpoch bo
 	}
 }
 
-// completeTable returns t, the stored table id of p, with what the period's idle regions add to it. record is that of p.
-func completeTable(db pebble.Reader, p period, record periodRecord, id traffic.TableID, t *table) (*table, error) {
+// completeTable returns t, the stored table id of record, with what the idle regions add to it.
+func completeTable(db pebble.Reader, record periodRecord, id traffic.TableID, t *table) (*table, error) {
+	p := record.stored
+	p.repeatTable(t)
 	if !record.hasIdleRegions || containsRegion(record.regions, id.Region) {
 		return t, nil
 	}

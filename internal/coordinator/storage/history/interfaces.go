@@ -84,7 +84,8 @@ func (u *update) recordInterfaceNames(source Source) (err error) {
 		if stored, err = ReadInterfaceName(u.db, edge, value); stored != "" {
 			names.isStored[[2]uint32{uint32(edge), value}] = true
 		} else if err == nil {
-			err = u.command.setMessage(buildInterfaceNameKey(edge, value), wrapperspb.String(name))
+			// A fleet's names appear together when its upgrade finishes.
+			err = errors.Join(u.command.setMessage(buildInterfaceNameKey(edge, value), wrapperspb.String(name)), u.submitIfFull())
 		}
 	})
 	return err

@@ -52,7 +52,10 @@ func ReadMissingLoads(db pebble.Reader, epoch traffic.Epoch, direction traffic.D
 		return nil, err
 	}
 	header := &historypb.Header{}
-	p := period{level: epochLevel, first: min(epoch, traffic.Epoch(index.GetNextEpoch())-1)}
+	p, _, err := readRecord(db, period{level: epochLevel, first: min(epoch, traffic.Epoch(index.GetNextEpoch())-1)})
+	if err != nil {
+		return nil, err
+	}
 	if _, err := pebbleread.ReadMessage(db, p.buildTableKey(traffic.TableID{Direction: direction, Dimension: dimension}, headerPart), header); err != nil {
 		return nil, err
 	}
@@ -85,8 +88,7 @@ func ReadFirstLoad(db pebble.Reader, id traffic.EdgeID, direction traffic.Direct
 // recordFirstLoads adds to the command the loads that are known by now of the edges that epoch's record lacks with none.
 // It must follow the tables of the next epoch, which may be the first to have such a load.
 func (u *update) recordFirstLoads(epoch traffic.Epoch) error {
-	p := period{level: epochLevel, first: epoch}
-	marker, err := readMarker(u.db, p)
+	p, marker, err := readRecord(u.db, period{level: epochLevel, first: epoch})
 	dimensions := listDimensions(marker)
 	if err != nil || u.writer.EstimateLoad == nil || len(dimensions) == 0 {
 		return err

@@ -35,10 +35,12 @@ const (
 	lateFlag level = 0x80
 	// compactedFlag is added to that for a copy of the late tables whose summaries are deleted. Only the writer reads it.
 	compactedFlag level = 0x40
+	// templateFlag is that of templateLevel.
+	templateFlag level = 0x20
 )
 
 // base returns l without its flags.
-func (l level) base() level { return l &^ (lateFlag | compactedFlag) }
+func (l level) base() level { return l &^ (lateFlag | compactedFlag | templateFlag) }
 
 // isCustomersOnly reports whether l has only customer tables, without reduced copies, and a configured retention.
 func (l level) isCustomersOnly() bool { return l.base() == reportLevel || l.base() == dayLevel }

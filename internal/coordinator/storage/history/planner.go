@@ -323,7 +323,8 @@ func (p *plan) listAmendedEpochs() (records []*job, _ error) {
 		if err != nil || epoch >= p.next {
 			return records, err
 		}
-		records = append(records, p.newRecordJob(Range{epoch, epoch}))
+		amended := Range{epoch, max(epoch, p.findOutage(epoch, p.next).Last)}
+		records, epoch = append(records, p.newRecordJob(amended)), amended.Last
 	}
 	return records, nil
 }
@@ -331,6 +332,13 @@ func (p *plan) listAmendedEpochs() (records []*job, _ error) {
 // listEmptyEpochs returns jobs for the epochs that follow the index, and have neither a summary nor a record.
 // It leaves out those that a backfill has yet to reach: each costs a third as much as a full epoch.
 func (p *plan) listEmptyEpochs() (records []*job, _ error) {
+	outage := p.findOutage(p.next, p.Last-recentEpochCount)
+	for outage.EpochCount() > maxEmptyEpochCount && p.isBackfillExpected(outage.Last) {
+		outage.Last--
+	}
+	if outage.EpochCount() > maxEmptyEpochCount {
+		return []*job{p.newRecordJob(outage)}, nil
+	}
 	stored := p.Feed.From(p.Cutoff)
 	var runs []Range
 	for epoch := p.next; epoch <= min(p.Last, p.next+lookaheadEpochCount); epoch++ {

@@ -15,6 +15,7 @@ import (
 
 // periodRecord is what a marker states about the tables of its period in one direction.
 type periodRecord struct {
+	stored storedRecord
 	// runs are the epochs that the tables hold.
 	runs           []Range
 	regions        []string
@@ -23,9 +24,10 @@ type periodRecord struct {
 	precedesRecovery bool
 }
 
-// describePeriod returns the record, in direction, of the period that has marker and the epochs held.
-func (r *Reader) describePeriod(held Range, marker *historypb.Marker, direction traffic.Direction) periodRecord {
+// describePeriod returns the record, in direction, of p, which has marker and the epochs held.
+func (r *Reader) describePeriod(p period, held Range, marker *historypb.Marker, direction traffic.Direction) periodRecord {
 	record := periodRecord{
+		stored:  locateRecord(p, marker),
 		regions: marker.GetRegions(), hasIdleRegions: marker.GetHasIdleRegions(), precedesRecovery: r.RecoveryVersion > 0 && len(marker.GetRuns()) == 0,
 	}
 	if direction == traffic.Ingress {
@@ -60,7 +62,7 @@ func (s *Snapshot) listPermanentEdges(scope aggregate.Scope) *roaring.Bitmap {
 func (s *Snapshot) provePeriod(t *table, p period, scope aggregate.Scope, permanent *roaring.Bitmap) {
 	record, tally := s.records[p], &t.coverage
 	isSuspect := record.precedesRecovery ||
-		tally.Covered.IsEmpty() && len(tally.Missing) == 0 && (scope.Region == "" || containsRegion(record.regions, scope.Region))
+		(t.isAbsent || tally.Covered.IsEmpty() && len(tally.Missing) == 0) && (scope.Region == "" || containsRegion(record.regions, scope.Region))
 	if amended, exists := s.amendments[p]; exists {
 		amended.applyTo(tally, s.request.Direction, scope, p.level == epochLevel)
 	}

@@ -210,7 +210,7 @@ func (r *Reader) addPeriod(ctx context.Context, s *Snapshot, p period, held Rang
 	// An epoch that is being recorded again can have egress tables before its marker says so.
 	if s.request.Direction == traffic.Ingress || slices.ContainsFunc(marker.GetRuns(), (*historypb.EpochRun).GetHasEgress) {
 		s.periods = append(s.periods, p)
-		s.records[p] = r.describePeriod(held, marker, s.request.Direction)
+		s.records[p] = r.describePeriod(p, held, marker, s.request.Direction)
 	}
 	s.revision += marker.GetRevision()
 	r.addLateEdges(s, p, held, marker)
@@ -354,13 +354,10 @@ func (s *Snapshot) findCandidate(l level, epoch traffic.Epoch) (_ period, exists
 
 // choosePeriod returns a recorded period that starts at epoch and ends within the request.
 // It is the longest one that has no epoch to leave out or to read again, or else the shortest. A count uses
-// single epochs while they are retained, because they are rounded least.
+// single epochs while they are retained, because they are rounded least, except in an outage.
 func (r *Reader) choosePeriod(s *Snapshot, epoch traffic.Epoch, index *historypb.Index) (chosen period, chosenMarker *historypb.Marker, err error) {
-	candidates := []level{dayLevel, hourLevel, archiveLevel, reportLevel, minuteLevel, epochLevel}
-	if len(s.request.Keys) > 0 && s.request.Limit == 0 && epoch >= traffic.Epoch(index.GetHorizonEpoch()) {
-		candidates = []level{epochLevel}
-	}
-	for _, l := range candidates {
+	prefersEpochs := len(s.request.Keys) > 0 && s.request.Limit == 0 && epoch >= traffic.Epoch(index.GetHorizonEpoch())
+	for _, l := range []level{dayLevel, hourLevel, archiveLevel, reportLevel, minuteLevel, epochLevel} {
 		// The archive of an hour is invalid wherever that hour is.
 		if !l.hasDimension(s.request.Dimension) || l == reportLevel && !s.request.IsFleetOnly || l == archiveLevel && chosenMarker != nil && chosen.level == hourLevel {
 			continue
@@ -370,6 +367,9 @@ func (r *Reader) choosePeriod(s *Snapshot, epoch traffic.Epoch, index *historypb
 			continue
 		}
 		marker, err := readMarker(s.db, p)
+		if err == nil && prefersEpochs && l != epochLevel && marker.GetTemplateId() == 0 {
+			continue
+		}
 		if err != nil || marker != nil && !r.isMismatched(s, p, marker) && !r.shouldReread(s, p, marker) && !r.hasOutdatedRegion(s, p, marker) && !s.hasStaleEpoch(p) {
 			return p, marker, err
 		}

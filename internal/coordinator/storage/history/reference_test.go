@@ -15,6 +15,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/historypb"
 )
 
 // makeRandomTable returns up to entryCount entries with heavy-tailed whole counts, whose sums are exact in any order.
@@ -97,7 +98,7 @@ func TestSumsEqualTheReference(t *testing.T) {
 		}
 		testkit.RequireNoError(t, u.commit())
 		// The last period has no such table.
-		parts := newPartReaders(append(periods, period{level: minuteLevel, first: 0}))
+		parts := newPartReaders(append(periods, period{level: minuteLevel, first: 0}), make([]*historypb.Marker, len(periods)+1))
 		stored, err := u.sumParts(parts, id, func(*table) tableLimit { return limitTo(math.MaxInt) })
 		testkit.RequireNoError(t, errors.Join(err, closeParts(parts)))
 		expected := sumWithMaps(tables)
@@ -227,7 +228,7 @@ func TestRoundingAndEncodingReuseTheirMemory(t *testing.T) {
 	b, key := &buffers{}, make([]byte, 0, 64)
 	allocationCount := testing.AllocsPerRun(5, func() {
 		b.command.reset(nil)
-		b.writeEntries(b.round(&b.rounded, source, limitTo(4096), random), key, packAll, 0)
+		_ = b.writeEntries(b.round(&b.rounded, source, limitTo(4096), random), key, packAll, 0, func(int) error { return nil })
 	})
 	if allocationCount > 0 {
 		t.Errorf("a table of %d entries takes %g allocations, expected none", len(source.entries), allocationCount)

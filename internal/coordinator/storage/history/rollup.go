@@ -39,19 +39,23 @@ func (u *update) writeRollUp(ctx context.Context, p period) (err error) {
 	if err != nil {
 		return err
 	}
+	parts := newPartReaders(periods, markers) // joinMarkers changes their runs.
 	marker := joinMarkers(markers)
 	retainDimensions(marker, p.level.hasDimension)
-	parts := newPartReaders(periods)
+	if p.level.base() == dayLevel {
+		marker.EndEpoch = int64(p.end())
+	}
+	if marker.TemplateId = findSharedTemplate(markers); marker.GetTemplateId() != 0 {
+		marker.HasIdleRegions = markers[0].GetHasIdleRegions()
+		return u.command.setMessage(p.buildMarkerKey(), marker)
+	}
 	defer func() { err = errors.Join(err, closeParts(parts)) }()
 	idle, err := u.sumIdleRegions(parts, markers, marker)
 	if err != nil {
 		return err
 	}
-	switch p.level.base() {
-	case reportLevel:
+	if p.level.base() == reportLevel {
 		marker.Regions = nil
-	case dayLevel:
-		marker.EndEpoch = int64(p.end())
 	}
 	precision := u.describePrecision(marker)
 	return u.writePeriod(ctx, p, marker, idle, func(id traffic.TableID) (*table, error) {
@@ -109,7 +113,7 @@ func (u *update) sumIdleRegions(parts []*partReader, markers []*historypb.Marker
 				continue
 			}
 			part.idle[direction] = map[string]*historypb.IdleRegion{}
-			err := scanIdleRegions(u.db, part.period, direction, "", func(region *historypb.IdleRegion) {
+			err := scanIdleRegions(u.db, part.storedRecord, direction, "", func(region *historypb.IdleRegion) {
 				if containsRegion(joined.GetRegions(), region.GetRegion()) {
 					part.idle[direction][region.GetRegion()] = region
 				} else {
@@ -133,13 +137,13 @@ func (u *update) sumDayFromMinutes(parts []*partReader, id traffic.TableID, day 
 	var tables []*table
 	for _, part := range parts {
 		if part.minutes == nil {
-			part.minutes = []*partReader{{period: part.period}}
+			part.minutes = []*partReader{{storedRecord: part.storedRecord}}
 			if part.level == hourLevel {
 				periods, markers, err := u.readParts(part.period)
 				if err != nil {
 					return nil, err
 				} else if !slices.Contains(markers, nil) {
-					part.minutes = newPartReaders(periods)
+					part.minutes = newPartReaders(periods, markers)
 				}
 			}
 		}
@@ -158,7 +162,7 @@ func (u *update) sumDayFromMinutes(parts []*partReader, id traffic.TableID, day 
 
 // partReader reads one table after another from a part of a roll-up, with one iterator.
 type partReader struct {
-	period
+	storedRecord
 	// iterator is nil until the first read.
 	iterator *pebble.Iterator
 	// prefix is that of the blocks of the current table.
@@ -170,9 +174,9 @@ type partReader struct {
 	err     error
 }
 
-func newPartReaders(periods []period) (parts []*partReader) {
-	for _, p := range periods {
-		parts = append(parts, &partReader{period: p})
+func newPartReaders(periods []period, markers []*historypb.Marker) (parts []*partReader) {
+	for index, p := range periods {
+		parts = append(parts, &partReader{storedRecord: locateRecord(p, markers[index])})
 	}
 	return parts
 }
@@ -215,7 +219,7 @@ func (r *partReader) openTable(db pebble.Reader, id traffic.TableID) (t *table, 
 	if err != nil {
 		return nil, err
 	}
-	if id.Region == "" {
+	if r.repeatTable(t); id.Region == "" {
 		for _, region := range r.idle[id.Direction] {
 			addIdleGaps(&t.coverage, region, r.level == epochLevel)
 		}

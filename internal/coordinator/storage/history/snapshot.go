@@ -178,7 +178,13 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 				return nil, err
 			}
 		}
-		batch, err := readTables(s.db, remaining[:min(batchCount, len(remaining))], id, selection)
+		stored := slices.Clone(remaining[:min(batchCount, len(remaining))])
+		for index, p := range stored {
+			if !p.isLate() {
+				stored[index] = s.records[p].stored.period
+			}
+		}
+		batch, err := readTables(s.db, stored, id, selection)
 		if err != nil {
 			return nil, err
 		}
@@ -187,7 +193,7 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 			if p := remaining[index]; p.isLate() {
 				s.amendments[p].applyToLate(t.lateEpochCounts, id.Direction)
 			} else {
-				if t, err = completeTable(s.db, p, s.records[p], id, t); err != nil {
+				if t, err = completeTable(s.db, s.records[p], id, t); err != nil {
 					return nil, err
 				}
 				batch[index] = t

@@ -59,9 +59,13 @@ func findFirstStored(db pebble.Reader, l level) (traffic.Epoch, error) {
 	return first, iterator.Close()
 }
 
-// isEmptyPeriod reports whether p has no key, not even a table of an interrupted job.
-func isEmptyPeriod(db pebble.Reader, p period) (bool, error) {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: p.buildMarkerKey(), UpperBound: period{level: p.level, first: p.first + 1}.buildMarkerKey()})
+// hasNoPeriod reports whether no period of l that starts in epochs has a key, not even a table of an interrupted job.
+func hasNoPeriod(db pebble.Reader, l level, epochs Range) (bool, error) {
+	return hasNoKey(db, period{level: l, first: epochs.First}.buildMarkerKey(), period{level: l, first: epochs.Last + 1}.buildMarkerKey())
+}
+
+func hasNoKey(db pebble.Reader, first, end []byte) (bool, error) {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
 	if err != nil {
 		return false, err
 	}
@@ -138,7 +142,7 @@ func readTables(db pebble.Reader, periods []period, id traffic.TableID, selectio
 func openTable(db pebble.Reader, p period, id traffic.TableID, prefersReduced bool) (t *table, part byte, iterator *pebble.Iterator, err error) {
 	header := &historypb.Header{}
 	if exists, err := pebbleread.ReadMessage(db, p.buildTableKey(id, headerPart), header); !exists || err != nil {
-		return &table{coverage: coverage.NewTally()}, 0, nil, err
+		return &table{coverage: coverage.NewTally(), isAbsent: true}, 0, nil, err
 	}
 	if t, part, err = decodeHeader(header, prefersReduced); err != nil {
 		return nil, 0, nil, fmt.Errorf("read the header of %s history from epoch %d: %w", id.Dimension, p.first, err)

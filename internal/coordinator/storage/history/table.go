@@ -32,6 +32,8 @@ type table struct {
 	missingPackets float64
 	// lateEpochCounts is historypb.Header.late_epoch_counts.
 	lateEpochCounts map[uint32]uint32
+	// isAbsent is set if the store has no header of the table.
+	isAbsent bool
 	// reportedBytes is what a read has passed to keySelection.useMemory for this table.
 	reportedBytes int
 }

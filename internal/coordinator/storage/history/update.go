@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rivermark/sketchmon/internal/pebbleread"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
@@ -57,25 +56,16 @@ func (u *update) runJob(ctx context.Context, started *job) error {
 // An epoch that does not adjoin the index is recorded provisionally: with a Marker.revision of 0. Only ranges read such
 // a record. It is not rolled up and lets no summary expire until advanceIndex reaches it, so the index has no holes.
 
-// recordEpochs writes or replaces the own tables of epochs. They share a command as far as they fit.
+// recordEpochs writes or replaces the own tables of epochs, of which only a sole one has summaries in the job's feed. They share a command as far as they fit.
 func (u *update) recordEpochs(ctx context.Context, epochs Range, isProvisional bool) error {
-	for epoch := epochs.First; epoch <= epochs.Last; epoch++ {
-		source, err := u.LoadEpoch(ctx, epoch, false)
+	// recordEnds has the last epoch of each distinct record.
+	var recordEnds []traffic.Epoch
+	for rest := epochs; rest.EpochCount() > 0; {
+		last, err := u.recordFirstEpochs(ctx, rest, isProvisional)
 		if err != nil {
 			return err
 		}
-		marker := u.describeEpoch(epoch, source)
-		if isProvisional {
-			marker.Revision, marker.ProvisionalRevision = 0, marker.GetRevision()
-		} else if err := u.deleteRollUps(epoch); err != nil {
-			return err
-		}
-		if err := u.writeEpoch(ctx, period{level: epochLevel, first: epoch}, marker, source); err != nil {
-			return err
-		}
-		if !isProvisional {
-			u.includeEpoch(epoch)
-		}
+		recordEnds, rest.First = append(recordEnds, last), last+1
 	}
 	if err := u.recordFirstLoads(epochs.First - 1); err != nil {
 		return err
@@ -84,12 +74,45 @@ func (u *update) recordEpochs(ctx context.Context, epochs Range, isProvisional b
 		return err
 	}
 	// recordFirstLoads could not read these records before their commit.
-	for epoch := epochs.First; epoch < epochs.Last; epoch++ {
+	for _, epoch := range recordEnds[:len(recordEnds)-1] {
 		if err := errors.Join(u.recordFirstLoads(epoch), u.submitIfFull()); err != nil {
 			return err
 		}
 	}
 	return u.commit()
+}
+
+// recordFirstEpochs records the first of epochs, and the following ones up to last that share its template.
+func (u *update) recordFirstEpochs(ctx context.Context, epochs Range, isProvisional bool) (last traffic.Epoch, _ error) {
+	epoch := epochs.First
+	source, err := u.LoadEpoch(ctx, epoch, false)
+	if err != nil {
+		return epoch, err
+	}
+	if source.Revision() == 0 && u.hasTemplates() {
+		outage := u.limitToOneRoster(epochs)
+		if isOutage, err := u.isOutage(outage); err != nil {
+			return epoch, err
+		} else if isOutage {
+			if err := u.recordOutage(ctx, outage, source, isProvisional); err != nil {
+				return epoch, err
+			}
+			return outage.Last, u.submitIfFull()
+		}
+	}
+	marker := u.describeEpoch(epoch, source)
+	if isProvisional {
+		marker.Revision, marker.ProvisionalRevision = 0, marker.GetRevision()
+	} else if err := u.deleteRollUps(Range{epoch, epoch}); err != nil {
+		return epoch, err
+	}
+	if err := u.writeEpoch(ctx, period{level: epochLevel, first: epoch}, marker, source); err != nil {
+		return epoch, err
+	}
+	if !isProvisional {
+		u.includeEpoch(epoch)
+	}
+	return epoch, nil
 }
 
 // advanceIndex makes the provisional records of epochs final. epochs must start with the index's next one.
@@ -193,18 +216,17 @@ func (u *update) describePrecision(marker *historypb.Marker) precision {
 	return precision{u.Policy.FindRegionTarget, int(u.index.GetUsage().GetCoarsening()) + u.overloadCoarsening, len(marker.GetRegions())}
 }
 
-// deleteRollUps deletes the periods that enclose epoch, which are then read from their parts and rolled up again.
-func (u *update) deleteRollUps(epoch traffic.Epoch) error {
+// deleteRollUps deletes the periods that enclose any of epochs, which are then read from their parts and rolled up again.
+func (u *update) deleteRollUps(epochs Range) error {
 	for _, l := range []level{minuteLevel, hourLevel, reportLevel, archiveLevel} {
-		p := findPeriod(l, epoch)
-		marker, err := readMarker(u.db, p)
-		if err != nil {
+		starts := Range{findPeriod(l, epochs.First).first, epochs.Last}
+		if hasNone, err := hasNoPeriod(u.db, l, starts); err != nil {
 			return err
-		} else if marker != nil {
-			u.command.deleteRange(p.buildMarkerKey(), period{level: l, first: p.end()}.buildMarkerKey())
+		} else if !hasNone {
+			u.command.deletePeriods(l, starts)
 		}
 	}
-	return u.deleteEnclosingDay(epoch)
+	return u.deleteEnclosingDay(epochs.First)
 }
 
 // deleteUnlistedTables deletes the tables of previous, the stored marker of p, that marker lacks.
@@ -217,14 +239,14 @@ func (u *update) deleteUnlistedTables(p period, marker, previous *historypb.Mark
 	}
 }
 
-// writePeriod commits each table whole, and leaves the idle regions and the marker in the command. loadTable rounds to the limit of p.
+// writePeriod commits the tables, and leaves the idle regions and the marker in the command. loadTable rounds to the limit of p.
 // If it returns nil, the stored table stays.
 func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Marker, idle idleRegions, loadTable func(traffic.TableID) (*table, error)) error {
 	previous, err := readMarker(u.db, p)
 	if err != nil {
 		return err
 	}
-	isNew, err := isEmptyPeriod(u.db, p)
+	isNew, err := hasNoPeriod(u.db, p.level, Range{p.first, p.first})
 	if err != nil {
 		return err
 	}
@@ -245,10 +267,13 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 			return err
 		}
 		headerBytes, entryBytes, err := u.writeTable(p, id, t, precision.selectPacking(p, id, t), u.random)
-		if err := errors.Join(err, u.submitIfFull()); err != nil {
+		if err == nil {
+			err = u.submitIfFull()
+		}
+		if err != nil {
 			return err
 		}
-		if !p.isLate() {
+		if p.level < levelCount {
 			sizes.addTable(p, precision, id, t, headerBytes, entryBytes)
 		}
 	}
@@ -267,8 +292,8 @@ func (u *update) writePeriod(ctx context.Context, p period, marker *historypb.Ma
 
 // deleteTable deletes only a table that exists, because range deletions slow reads down.
 func (u *update) deleteTable(p period, id traffic.TableID) error {
-	exists, err := pebbleread.ReadMessage(u.db, p.buildTableKey(id, headerPart), &historypb.Header{})
-	if exists {
+	isAbsent, err := hasNoKey(u.db, p.buildTableKey(id, headerPart), p.buildTableKey(id, partCount))
+	if !isAbsent {
 		u.command.deleteRange(p.buildTableKey(id, headerPart), p.buildTableKey(id, partCount))
 	}
 	return err

@@ -1,0 +1,88 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// maxSplitCommandBytes is the largest command that the committer builds from records that are submitted at commandBytes.
+const maxSplitCommandBytes = maxPendingBytes + commandBytes + 64<<10
+
+// limitCommands makes the writer fail on a larger command than maxSplitCommandBytes, and call afterCommand after each other.
+func (f *fixture) limitCommands(afterCommand func()) {
+	f.writer.Propose = func(ctx context.Context, command []byte) error {
+		if len(command) > maxSplitCommandBytes {
+			return fmt.Errorf("a command has %d bytes, expected at most %d", len(command), maxSplitCommandBytes)
+		}
+		defer afterCommand()
+		return f.applyCommand(ctx, command)
+	}
+}
+
+// namedSource has all interfaces of 20 edges, with names of the greatest length.
+type namedSource struct{ Source }
+
+func formatLongName(index int) string {
+	return fmt.Sprintf("%0*d", traffic.MaxInterfaceNameBytes, index)
+}
+
+func (namedSource) ScanInterfaceNames(visit func(traffic.EdgeID, string)) {
+	for index := range 20 * traffic.MaxInterfaceCount {
+		visit(traffic.EdgeID(1+index/traffic.MaxInterfaceCount), formatLongName(index%traffic.MaxInterfaceCount))
+	}
+}
+
+func TestInterfaceNamesAreSplitAmongCommands(t *testing.T) {
+	f := newFixture(t)
+	f.setBudget(1<<40, 1<<40)
+	f.limitCommands(func() {})
+	f.loadOwnEpoch = func(ctx context.Context, epoch traffic.Epoch) (Source, error) {
+		source, err := f.loadEpoch(ctx, epoch)
+		return namedSource{source}, err
+	}
+	f.advance(1)
+	expected := formatLongName(traffic.MaxInterfaceCount - 1)
+	if actual, err := ReadInterfaceName(f.db, 20, traffic.EncodeInterface(expected)); actual != expected {
+		t.Errorf("the last name is %q, %v, expected %q", actual, err, expected)
+	}
+}
+
+func TestLargeTableIsSplitAmongCommandsAndNeverReadInPart(t *testing.T) {
+	f := newCustomerFixture(t)
+	// Edge c is idle, and no edge is in every epoch of the range. So only the absent header shows that the others lack a table.
+	idle := traffic.Edge{ID: 3, Name: "c", Region: "north"}
+	f.roster = aggregate.NewRoster(append(slices.Clone(testRoster.ListEdges(aggregate.Scope{})), idle))
+	f.queriedRoster, f.queriedFirst = f.roster, firstEpoch
+	f.setBudget(1<<40, 1<<40)
+	f.advance(2)
+	p, id := period{level: epochLevel, first: firstEpoch + 1}, traffic.TableID{Dimension: traffic.Customer}
+	large, err := readTable(f.db, p, id, selectAllKeys())
+	testkit.RequireNoError(t, err)
+	for entry := large.entries[0]; len(large.entries) < 2*maxWholeWriteEntryCount; {
+		entry.Key.Value++
+		large.entries, large.keyThresholds = append(large.entries, entry), nil
+	}
+	var coveredCounts []int
+	f.limitCommands(func() {
+		answer, err := f.queryRange(Range{firstEpoch - 1, p.first}, query.Request{Dimension: traffic.Customer, Keys: []string{"none"}})
+		if err != nil || answer.Results[0].Estimate != float64(6*answer.Coverage.CoveredEdgeEpochCount) {
+			t.Errorf("the answer is %+v, %v, expected 6 packets for each covered edge and epoch", answer, err)
+			return
+		}
+		coveredCounts = append(coveredCounts, answer.Coverage.CoveredEdgeEpochCount)
+	})
+	u := f.startUpdate()
+	testkit.RequireNoError(t, u.replaceTable(p, id, large))
+	testkit.RequireNoError(t, u.commit())
+	stored, err := readTable(f.db, p, id, selectAllKeys())
+	if err != nil || len(stored.entries) != len(large.entries) || !slices.Equal(slices.Compact(coveredCounts), []int{2, 4}) {
+		t.Errorf("%d of %d entries are stored, %v, and the commands left %v edge-epochs covered, expected 2 and then 4", len(stored.entries), len(large.entries), err, coveredCounts)
+	}
+}
