@@ -15,15 +15,21 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// One member has the least budget, and the others none. A restart flushes a member's tables, so that it can measure them.
-func TestSmallestBudgetEvictsMinutesOnEveryMember(t *testing.T) {
+func TestBudgetOfOneMemberEvictsNothing(t *testing.T) { checkLeastBudget(t, "shard0-2") }
+
+func TestBudgetOfAMajorityEvictsMinutesOnEveryMember(t *testing.T) {
+	checkLeastBudget(t, "shard0-1", "shard0-2")
+}
+
+// checkLeastBudget gives the members with names the least budget, and the others none. A restart flushes a member's tables, so that it can measure them.
+func checkLeastBudget(t *testing.T, names ...string) {
 	if testing.Short() {
 		t.Skip("runs for over an hour of virtual time")
 	}
 	testcluster.Run(t, func(t *testing.T) {
 		const regionCount = 12
 		c := testcluster.Start(t, testcluster.Options{MemberCount: 3, Retention: time.Minute, EditConfig: func(config *coordinator.Config) {
-			if config.Name == "shard0-2" {
+			if slices.Contains(names, config.Name) {
 				config.HistoryBytes = member.MinHistoryBytes
 			}
 		}})
@@ -49,9 +55,10 @@ func TestSmallestBudgetEvictsMinutesOnEveryMember(t *testing.T) {
 			testkit.RequireNoError(t, err)
 			history := status.Shards[0].History
 			shortened := slices.DeleteFunc(slices.Clone(history.Levels), func(level api.HistoryLevel) bool { return !level.IsShortened })
-			if len(shortened) != 1 || shortened[0].Level != "minute" || !shortened[0].Start.Equal(whole.End) ||
-				history.CoarseningFactor == 1 || history.BudgetBytes > member.MinHistoryBytes {
-				t.Fatalf("%s has the history %+v, expected coarsening, and minutes only from %s", node.Config.Name, history, whole.End)
+			evicts := len(names) > 1
+			hasEvictedMinutes := len(shortened) > 0 && shortened[0].Level == "minute" && shortened[0].Start.Equal(whole.End)
+			if evicts && !hasEvictedMinutes || !evicts && len(shortened) > 0 || history.CoarseningFactor == 1 || history.BudgetBytes > member.MinHistoryBytes {
+				t.Fatalf("%s has the history %+v, expected coarsening, and evicted minutes before %s: %t", node.Config.Name, history, whole.End, evicts)
 			}
 			request := whole
 			request.Start, request.End = start.Add(20*time.Minute), start.Add(21*time.Minute)
@@ -63,8 +70,8 @@ func TestSmallestBudgetEvictsMinutesOnEveryMember(t *testing.T) {
 					expected += flow.Packets
 				}
 			}
-			if !answer.End.Equal(whole.End) || answer.Partial || answer.Total != float64(expected) {
-				t.Errorf("%s answers %+v for an evicted minute, expected its whole hour with %d packets", node.Config.Name, answer, expected)
+			if answer.End.Equal(whole.End) != evicts || answer.Partial || answer.Total != float64(expected) {
+				t.Errorf("%s answers %+v for a minute, expected %d packets, and its whole hour only after an eviction", node.Config.Name, answer, expected)
 			}
 		}
 	})

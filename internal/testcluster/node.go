@@ -29,6 +29,7 @@ type Node struct {
 	fileSystem *vfs.MemFS
 	// syncResumeTime is in Unix nanoseconds.
 	syncResumeTime atomic.Int64
+	diskUsage      atomic.Pointer[vfs.DiskUsage]
 	// peers is nil until ReadCatalogLog needs it, and after Stop.
 	peers       *peer.Pool
 	clockOffset atomic.Int64
@@ -73,7 +74,7 @@ func (n *Node) Start() {
 		Now:        n.ReadClock,
 		Listen:     n.cluster.network.Listen,
 		Dial:       n.cluster.network.newDialer(n.endpoint),
-		FileSystem: stallingFS{n.fileSystem, &n.syncResumeTime},
+		FileSystem: sizedFS{stallingFS{n.fileSystem, &n.syncResumeTime}, &n.diskUsage},
 	}
 	go func() { done <- coordinator.Run(ctx, config, options) }()
 }

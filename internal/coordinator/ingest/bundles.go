@@ -61,6 +61,10 @@ func (a *admission) submitBundle(b bundle.Bundle, done bundleFunc) {
 		finish(outcomes, nil)
 		return
 	}
+	if err := a.checkSpace(members[0].Epoch); err != nil {
+		refuse(bundle.Retry, err)
+		return
+	}
 	a.live.enqueue(queuedSummary{Summary: store.Summary{Epoch: members[0].Epoch}, bundle: &queuedBundle{members, b.CountBytes(), finish}})
 }
 

@@ -75,6 +75,8 @@ type Config struct {
 	ListAddresses func() []string
 	// FindRetention returns how long the shard stores summaries.
 	FindRetention func() time.Duration
+	// FindDiskPressure, if not nil, describes the disks of the shard's members. It may block.
+	FindDiskPressure func() store.DiskPressure
 	// ReadClockForEdges answers the edges' probes.
 	ReadClockForEdges func() (now time.Time, isCorroborated bool)
 	// Now reads the shard's wall clock.
@@ -124,7 +126,7 @@ func NewServer(config Config) *Server {
 	s.relayedMethods, s.relayCodec = s.listRelayedMethods(), newRelayCodec()
 	s.refusalLog.Interval = time.Second
 	s.metrics = newMetrics(config.Registerer, s)
-	s.admission.config = &s.config
+	s.admission.config, s.admission.deferralLog.Interval = &s.config, deferralLogInterval
 	s.admission.live = newCommitQueue(liveLimits, config.Log, s.metrics.newQueueMetrics("live"))
 	s.admission.live.countAwaited = s.countAwaitedSummaries
 	s.admission.backfill = newCommitQueue(backfillLimits, config.Log, s.metrics.newQueueMetrics("backfill"))
@@ -141,6 +143,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.admission.live.run(ctx) })
 	workers.Go(func() { s.admission.backfill.run(ctx) })
 	workers.Go(func() { s.Backfill.Run(ctx, func() bool { return IsNearBoundary(s.config.Now()) }, s.hasBackfillSpace) })
+	workers.Go(func() { s.admission.watchDisks(ctx) })
 	workers.Go(func() { s.followReplica(ctx) })
 	return edgerpc.Serve(ctx, countingListener{limitListener(listener), s.metrics}, s.config.TLS, map[string]edgerpc.Method{
 		ingestpb.Ingest_Report_FullMethodName:           {MaxMessageBytes: maxMessageBytes, Open: s.openSession},

@@ -2,7 +2,10 @@ package ingest
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/parallel"
@@ -19,6 +22,9 @@ const correctionTimeout = time.Hour
 type admission struct {
 	config         *Config
 	live, backfill *commitQueue
+	// diskPressure is a store.DiskPressure.
+	diskPressure atomic.Int32
+	deferralLog  rate.Sometimes
 }
 
 // submitSummary calls acknowledge now, or after the commit of candidate.
@@ -46,6 +52,8 @@ func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowle
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, "the edge is not enrolled in the epoch, and its first epoch may yet be corrected")
 	} else if outcome := a.config.Store.FindOutcome(candidate); outcome != 0 {
 		acknowledge(describeOutcome(outcome))
+	} else if err := a.checkSpace(candidate.Epoch); err != nil {
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
 	} else if isLive {
 		a.live.submit(candidate, acknowledge)
 	} else {

@@ -78,7 +78,7 @@ func (m *Member) measureDisk() (*peerpb.HistorySpace, storedBytes) {
 	}
 	// The files of a snapshot take free space before they count as history, so they would read as a full disk.
 	if m.Node.IsReceivingSnapshot() {
-		d.space.LimitBytes, d.space.RoomBytes = cmp.Or(d.HistoryBytes, unlimitedBytes), unlimitedBytes
+		d.space.LimitBytes, d.space.RoomBytes, d.space.TotalBytes = cmp.Or(d.HistoryBytes, unlimitedBytes), unlimitedBytes, 0
 	}
 	return d.space, d.stored
 }
@@ -109,9 +109,9 @@ func computeHistorySpace(configuredBytes int64, usage vfs.DiskUsage, usedBytes u
 	}
 	budgetBytes := cmp.Or(configuredBytes, int64(min(defaultHistoryShare*totalBytes/count, unlimitedBytes)))
 	return &peerpb.HistorySpace{
-		BudgetBytes: budgetBytes,
-		LimitBytes:  cmp.Or(configuredBytes, max(budgetBytes, computeRoom(min(defaultReservedShare*totalBytes, maxDefaultReservedBytes)))),
-		RoomBytes:   computeRoom(min(reservedShare*totalBytes, maxReservedBytes)),
+		BudgetBytes: budgetBytes, FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes,
+		LimitBytes: cmp.Or(configuredBytes, max(budgetBytes, computeRoom(min(defaultReservedShare*totalBytes, maxDefaultReservedBytes)))),
+		RoomBytes:  computeRoom(min(reservedShare*totalBytes, maxReservedBytes)),
 	}
 }
 
@@ -125,6 +125,12 @@ type HistoryBudget struct {
 
 // FindHistoryBudget returns the budget of the shard, from its members' last reports.
 func (m *Member) FindHistoryBudget() HistoryBudget {
+	spaces, stored := m.listSpaces()
+	return combineSpaces(spaces, stored, m.CountMachineCoordinators())
+}
+
+// listSpaces returns the space of each member of the shard, and what this one stores.
+func (m *Member) listSpaces() ([]*peerpb.HistorySpace, storedBytes) {
 	own, stored := m.measureDisk()
 	spaces := []*peerpb.HistorySpace{own}
 	for _, member := range m.listOwnMembers() {
@@ -133,12 +139,12 @@ func (m *Member) FindHistoryBudget() HistoryBudget {
 			spaces = append(spaces, cmp.Or(report.GetHistorySpace(), newUnmeasuredSpace(0)))
 		}
 	}
-	return combineSpaces(spaces, stored, m.CountMachineCoordinators())
+	return spaces, stored
 }
 
 // combineSpaces returns the budget of members with spaces, on machines of coordinatorCount coordinators.
-// It is their smallest, lowered to the room that a majority has, since a
-// shard needs no more. Billing data goes only for the limit of a majority, so one wrong setting or full disk deletes none.
+// New data is coarsened for the smallest budget. Stored data is deleted only beyond the limit or the room of a majority,
+// since a shard needs no more, so one wrong setting or full disk deletes nothing. Billing data ignores the room.
 // Tables and rows each may fill what the other leaves of its share, so nothing is deleted while their sum is within the limit.
 func combineSpaces(spaces []*peerpb.HistorySpace, stored storedBytes, coordinatorCount int) HistoryBudget {
 	var budgets, limits, rooms []int64
@@ -149,12 +155,13 @@ func combineSpaces(spaces []*peerpb.HistorySpace, stored storedBytes, coordinato
 	slices.Sort(rooms)
 	rowLimit, room := int64(maxRowBytes/float64(coordinatorCount)), rooms[(len(spaces)-1)/2]
 	computeRowShare := func(byteCount int64) int64 { return min(int64(rowShare*float64(byteCount)), rowLimit) }
-	target, smallest, usual := min(slices.Min(budgets), room), min(limits[0], room), limits[len(spaces)/2]
-	rowBytes := max(computeRowShare(smallest), smallest-stored.tables)
+	computeRowLimit := func(limit int64) int64 { return max(computeRowShare(limit), limit-stored.tables) }
+	target, usual := min(slices.Min(budgets), room), limits[len(spaces)/2]
+	limit := min(usual, room)
 	return HistoryBudget{
 		TargetBytes:  target - computeRowShare(target),
-		TableBytes:   smallest - min(stored.rows, computeRowShare(smallest)),
+		TableBytes:   limit - min(stored.rows, computeRowShare(limit)),
 		BillingBytes: usual - min(stored.rows, computeRowShare(usual)),
-		RowBytes:     rowBytes, RowTargetBytes: min(rowBytes, rowLimit),
+		RowBytes:     computeRowLimit(limit), RowTargetBytes: min(computeRowLimit(min(limits[0], room)), rowLimit),
 	}
 }

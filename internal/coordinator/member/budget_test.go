@@ -19,22 +19,23 @@ func describeSpace(configured, total, free, used float64, coordinatorCount int) 
 func TestHistoryBudgetFollowsSettingsAndDisks(t *testing.T) {
 	empty, full, small := describeSpace(0, 100, 100, 0, 1), describeSpace(0, 100, 2, 20, 1), describeSpace(10, 100, 100, 0, 1)
 	for name, test := range map[string]struct {
-		spaces                        []*peerpb.HistorySpace
-		target, tables, billing, rows int64
+		spaces                                   []*peerpb.HistorySpace
+		target, tables, billing, rows, rowTarget int64
 	}{
-		"the default":                   {[]*peerpb.HistorySpace{empty, empty, empty}, 36, 54, 54, 36},
-		"a setting":                     {[]*peerpb.HistorySpace{describeSpace(60, 100, 100, 0, 1)}, 36, 36, 36, 24},
-		"a large disk":                  {[]*peerpb.HistorySpace{describeSpace(0, 2000, 100, 500, 1)}, 502, 502, 1120, 80},
-		"one small setting":             {[]*peerpb.HistorySpace{small, empty, empty}, 6, 6, 54, 4},
-		"one small setting of two":      {[]*peerpb.HistorySpace{small, empty}, 6, 6, 54, 4},
-		"one full disk":                 {[]*peerpb.HistorySpace{full, empty, empty}, 36, 36, 54, 24},
-		"two full disks":                {[]*peerpb.HistorySpace{full, full, empty}, 12, 12, 36, 8},
-		"a setting that exceeds a disk": {[]*peerpb.HistorySpace{describeSpace(1000, 100, 52, 0, 1)}, 30, 30, 920, 20},
+		"the default":                   {[]*peerpb.HistorySpace{empty, empty, empty}, 36, 54, 54, 36, 36},
+		"a setting":                     {[]*peerpb.HistorySpace{describeSpace(60, 100, 100, 0, 1)}, 36, 36, 36, 24, 24},
+		"a large disk":                  {[]*peerpb.HistorySpace{describeSpace(0, 2000, 100, 500, 1)}, 502, 502, 1120, 80, 80},
+		"one small setting":             {[]*peerpb.HistorySpace{small, empty, empty}, 6, 54, 54, 36, 4},
+		"one small setting of two":      {[]*peerpb.HistorySpace{small, empty}, 6, 54, 54, 36, 4},
+		"two small settings":            {[]*peerpb.HistorySpace{small, small, empty}, 6, 6, 6, 4, 4},
+		"one full disk":                 {[]*peerpb.HistorySpace{full, empty, empty}, 36, 54, 54, 36, 24},
+		"two full disks":                {[]*peerpb.HistorySpace{full, full, empty}, 12, 12, 36, 8, 8},
+		"a setting that exceeds a disk": {[]*peerpb.HistorySpace{describeSpace(1000, 100, 52, 0, 1)}, 30, 30, 920, 20, 20},
 	} {
 		// Tables and rows both exceed their shares.
 		actual := combineSpaces(test.spaces, storedBytes{unlimitedBytes, unlimitedBytes}, 1)
 		if (HistoryBudget{actual.TargetBytes / gigabyte, actual.TableBytes / gigabyte, actual.BillingBytes / gigabyte, actual.RowBytes / gigabyte, actual.RowTargetBytes / gigabyte}) !=
-			(HistoryBudget{test.target, test.tables, test.billing, test.rows, test.rows}) {
+			(HistoryBudget{test.target, test.tables, test.billing, test.rows, test.rowTarget}) {
 			t.Errorf("%s gives %+v, expected %+v in gigabytes", name, actual, test)
 		}
 	}

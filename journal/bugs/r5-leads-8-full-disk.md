@@ -1,0 +1,15 @@
+# leads-8 (K43): a leader that lacked the CPU for history filled its disk and exited
+
+**Found by** the tester of other areas' leads, with a CPU quota and a disk of 200 MB.
+
+**Cause.** Retention keeps every summary that history has not recorded, and nothing limited live summaries by the free space.
+
+**Fix.** Members report their free space. Once a majority is nearly full, the leader answers summaries and bundles with a retry, and grants no backfill, in three stages (`store/pressure.go`). Edges spool them.
+
+- The first stage counts only the epochs *before* a summary's. History and retention can delete those without it, so the wait always ends, and an epoch is not cut in the middle of its burst.
+- Its threshold is 5%: below the 10% that the default budget leaves, so that a full history defers nothing, and above the 2% at which minutes and hours would be evicted to make room for the backlog.
+- The leader's own disk would have been simpler to read. But one full disk would then stop a shard that can go on without that member.
+
+**Tests.** `TestShardWithFullDisksDefersSummariesAndLosesNone`, `TestEachDiskPressureDefersMoreSummaries`, `TestDiskPressureIsThatOfAMajority`.
+
+**Cost.** Live answers are partial while summaries are deferred. An overload that lasts longer than the edges' spools still loses epochs, which are then named as missing.
