@@ -169,8 +169,10 @@ func TestConflictAfterTheRetentionMakesRangesPartial(t *testing.T) {
 		}
 		// The conflict of fra-2 must not cancel its gap in another epoch.
 		testkit.WaitUntil(t, func() error {
-			actual := node.queryRange(firstEpoch, firstEpoch+5, query.Request{}).Coverage
-			if len(actual.Degraded) != 2 || actual.Degraded[0] != (query.Gap{Edge: "fra-1", Reason: traffic.ReasonIdentityConflict, EpochCount: 1}) ||
+			answer := node.queryRange(firstEpoch, firstEpoch+5, query.Request{})
+			actual := answer.Coverage
+			if len(actual.Degraded) != 2 || actual.Degraded[0] != (query.Gap{Edge: "fra-1", Reason: traffic.ReasonIdentityConflict, LostPackets: 99, EpochCount: 1}) ||
+				answer.Results[0].Upper != answer.Results[0].Lower+2*99 ||
 				actual.CoveredEdgeEpochCount != 11 || !actual.IsLoadUnknown {
 				return fmt.Errorf("the coverage is %+v, expected 11 summaries, 2 conflicts and an unknown load", actual)
 			}

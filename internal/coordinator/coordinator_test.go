@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,8 +44,26 @@ func TestSummaryIsCountedOnceAcrossFailover(t *testing.T) {
 		c.waitUntilReady()
 		c.expectCount(firstEpoch, 123)
 
-		edges[1].connect(0).submit(edges[1].seal(firstEpoch, 21), conflict)
-		c.expectCount(firstEpoch, 103, newGap("fra-2", traffic.ReasonIdentityConflict))
+		// The first summary stays counted, and the upper bound has each other one once.
+		expectConflict := func(lostCount uint64) {
+			t.Helper()
+			expected := []query.Gap{{Edge: "fra-2", Reason: traffic.ReasonIdentityConflict, LostPackets: lostCount}}
+			for _, node := range c.nodes {
+				testkit.WaitUntil(t, func() error {
+					answer, err := node.queryPort(firstEpoch)
+					if err == nil && (answer.Results[0].Lower != 123 || answer.Results[0].Upper != float64(123+lostCount) || !slices.Equal(answer.Coverage.Degraded, expected)) {
+						err = fmt.Errorf("%s answers %+v, expected 123 packets and the degraded edge %+v", node.config.Name, answer, expected)
+					}
+					return err
+				})
+			}
+		}
+		refused := edges[1].seal(firstEpoch, 21)
+		edges[1].connect(0).submit(refused, conflict)
+		expectConflict(21)
+		edges[1].connect(0).submit(refused, conflict)
+		edges[1].connect(0).submit(edges[1].seal(firstEpoch, 1000), conflict)
+		expectConflict(1021)
 		for _, node := range c.nodes {
 			node.stop()
 		}
@@ -52,7 +71,9 @@ func TestSummaryIsCountedOnceAcrossFailover(t *testing.T) {
 			node.start()
 		}
 		c.waitUntilReady()
-		c.expectCount(firstEpoch, 103, newGap("fra-2", traffic.ReasonIdentityConflict))
+		edges[1].connect(0).submit(refused, conflict)
+		edges[1].connect(0).submit(second, duplicate)
+		expectConflict(1021)
 	})
 }
 

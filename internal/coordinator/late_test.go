@@ -44,7 +44,7 @@ func TestLateSummariesAreCountedOnceAcrossRetriesFailoverAndSnapshots(t *testing
 				for region, otherCount := range map[string]int{"": epochCount, "ams": 0} {
 					testkit.WaitUntil(t, func() error {
 						answer, err := node.client.Query(t.Context(), query.Request{Start: firstEpoch.Start(), End: lastEpoch.End(), Region: region, Dimension: traffic.Customer})
-						if err == nil && (answer.Results[0].Lower != float64(100*otherCount+countedCount) || answer.Results[0].Upper != answer.Total ||
+						if err == nil && (answer.Results[0].Lower != float64(100*otherCount+countedCount) || answer.Results[0].Upper != answer.Total+2 ||
 							answer.Coverage.CoveredEdgeEpochCount != otherCount+countedCount || !answer.Partial ||
 							len(answer.Coverage.Missing) != min(epochCount-countedCount, 1) || len(answer.Coverage.Degraded) != 1) {
 							return fmt.Errorf("%s answers %+v, expected %d summaries of ams-1, and its conflict", node.config.Name, answer, countedCount)

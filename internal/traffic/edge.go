@@ -71,5 +71,6 @@ const (
 
 // IsDegradation reports whether an edge that has r in a single epoch is counted.
 func (r Reason) IsDegradation() bool {
-	return r == ReasonCountedLoss || r == ReasonClockUnverified || r == ReasonDelayExceeded || r == ReasonTemplateUnconfirmed || r == ReasonLateEvidence
+	return r == ReasonCountedLoss || r == ReasonClockUnverified || r == ReasonDelayExceeded || r == ReasonTemplateUnconfirmed || r == ReasonLateEvidence ||
+		r == ReasonIdentityConflict
 }

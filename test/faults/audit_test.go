@@ -145,16 +145,14 @@ func (c *checker) checkWholeRange(lastEpoch traffic.Epoch) {
 			for index, count := range c.LoadTotals(epoch) {
 				h := &c.loadHistories(epoch)[index]
 				isCountable := slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" })
-				if h.isCountedDespiteConflict {
-					if !c.isDegraded(answer, index) {
-						return fmt.Errorf("history does not name a conflicting member of a bundle as degraded: %s", h)
-					}
-					lowest, highest = lowest+count.Packets, highest+count.Packets
-				} else if isCountable && h.conflictAt.IsZero() {
+				if !h.conflictAt.IsZero() && h.isAlwaysCountable() && !c.isDegraded(answer, index) {
+					return fmt.Errorf("history does not name a conflicted edge as degraded: %s", h)
+				}
+				if isCountable {
 					highest += count.Packets
-					if len(h.sent) == 1 && c.isDurable(h, time.Now(), time.Now()) {
-						lowest += count.Packets
-					}
+				}
+				if h.isAlwaysCountable() && c.isDurable(h, time.Now(), time.Now()) {
+					lowest += count.Packets
 				}
 			}
 		}

@@ -56,15 +56,27 @@ type summaryHistory struct {
 	thinnedAt time.Time
 	// storedAt and conflictAt are the earliest times at which an edge or a client had proof of each, or zero.
 	storedAt, conflictAt time.Time
-	// hasLateConflict is set if a second summary was refused after the retention or after a bundle, which makes ranges partial.
-	hasLateConflict bool
-	// isCountedDespiteConflict is set once an answer has counted it as a member of a bundle, and named the conflict.
-	isCountedDespiteConflict bool
 }
 
 func (h *summaryHistory) String() string {
 	encoded, _ := json.Marshal(h.events[:min(len(h.events), 12)]) // the events were decoded from JSON
 	return fmt.Sprintf("edge %d, epoch %d, events %s", h.id.edge, h.id.epoch, encoded)
+}
+
+// mayBeInConflict reports whether two spools have sent different summaries.
+func (h *summaryHistory) mayBeInConflict() bool { return len(h.sent) > 1 && !h.hasOneSpool() }
+
+// isAlwaysCountable reports whether the stored summary has counts, whichever of those that were sent it is.
+func (h *summaryHistory) isAlwaysCountable() bool {
+	return len(h.sent) > 0 && !slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing != "" })
+}
+
+func findGap(gaps []query.Gap, edge string, reason traffic.Reason) (_ query.Gap, exists bool) {
+	index := slices.IndexFunc(gaps, func(gap query.Gap) bool { return gap.Edge == edge && gap.Reason == reason })
+	if index < 0 {
+		return query.Gap{}, false
+	}
+	return gaps[index], true
 }
 
 func (h *summaryHistory) hasOneSpool() bool {
@@ -286,12 +298,10 @@ func (c *checker) checkEvents(h *summaryHistory) {
 				c.addViolation(audit.CountedOnce, "a conflict left the first summary counted within the retention, or without a second spool: %s", h)
 			default:
 				c.counts["conflicts after the retention"]++
-				h.hasLateConflict = true
 			}
 		}
 	}
 	c.checkAcceptances(h)
-	h.hasLateConflict = h.hasLateConflict || h.mayBeConflictingMember()
 	if outcomeCounts[ingestpb.Acknowledgement_OUTCOME_INVALID] > 0 {
 		c.addViolation(audit.Recovery, "a production edge's summary was refused as invalid: %s", h)
 	}
@@ -458,13 +468,15 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 	for _, index := range coveredIndexes {
 		h := &histories[index]
 		lowerTime(&h.storedAt, sent.end)
-		conflict := query.Gap{Edge: c.workload.Edges[index].Name, Reason: traffic.ReasonIdentityConflict}
-		isConflictMarked := h.mayBeConflictingMember() && slices.Contains(sent.answer.Coverage.Degraded, conflict)
-		if isConflictMarked {
-			c.counts["members degraded by a conflict"]++
-			h.isCountedDespiteConflict = true
+		conflict, isConflictMarked := findGap(sent.answer.Coverage.Degraded, c.workload.Edges[index].Name, traffic.ReasonIdentityConflict)
+		if isConflictMarked = isConflictMarked && h.mayBeInConflict(); isConflictMarked {
+			c.counts["edges degraded by a conflict"]++
 			lowerTime(&h.conflictAt, sent.end)
 			degraded = append(degraded, conflict)
+			// Both hosts count the same traffic.
+			if total := c.LoadTotals(h.id.epoch)[index].Packets; h.isAlwaysCountable() && conflict.LostPackets < total {
+				c.addViolation(audit.ValidBounds, "%s allows for %d of the %d packets of a refused summary: %s", sent, conflict.LostPackets, total, h)
+			}
 		}
 		if !slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" }) || isBefore(h.conflictAt, sent.start) && !isConflictMarked {
 			c.addViolation(audit.NeverShort, "%s covers an edge that sent no countable summary, or had a known conflict: %s", sent, h)
@@ -474,7 +486,7 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 				c.addViolation(audit.NeverShort, "%s covers an edge with another customer map than %s of %v: %s", sent, customerMap, c.listCustomerMaps(h.id.epoch), h)
 			}
 		}
-		if h.lost.Packets > 0 {
+		if h.lost.Packets > 0 && !isConflictMarked {
 			c.counts["edges with counted loss in answers"]++
 			degraded = append(degraded, query.Gap{Edge: c.workload.Edges[index].Name, Reason: traffic.ReasonCountedLoss, LostPackets: h.lost.Packets})
 		}
@@ -522,8 +534,9 @@ func (c *checker) checkMissingEdges(sent exchange) {
 			continue
 		case traffic.ReasonIdentityConflict:
 			lowerTime(&h.conflictAt, sent.end)
-			if h.hasOneSpool() {
-				c.addViolation(audit.Durable, "%s discards a summary as conflicting, and only one spool had the epoch: %s", sent, h)
+			// A pull has no reply that it can trust. Any other answer lacks the edge only if its first summary counts nothing.
+			if h.hasOneSpool() || !sent.answer.IsPulled && h.isAlwaysCountable() {
+				c.addViolation(audit.Durable, "%s discards a summary as conflicting, and one spool had the epoch, or each had counts: %s", sent, h)
 			}
 		case traffic.ReasonConfigurationMismatch:
 			c.checkMismatch(sent, h)

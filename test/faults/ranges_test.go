@@ -110,7 +110,7 @@ func (c *checker) checkPoint(sent exchange, point api.Point) {
 	c.selectAnswer(sent, mayBeUnconfirmed)
 	var certainCount, possibleCount, lossCount int
 	var lows, highs, totals []float64
-	hasLateConflict := false
+	hasConflict := false
 	var indexes []int
 	for index := range c.workload.Edges {
 		c.VisitScope(sent.request, index, traffic.EpochAt(point.Start), traffic.EpochAt(point.End)-1, func(epoch traffic.Epoch, isCertain bool) {
@@ -125,13 +125,13 @@ func (c *checker) checkPoint(sent exchange, point api.Point) {
 			if c.loadHistories(epoch)[index].lost.Packets > 0 {
 				lossCount++
 			}
-			hasLateConflict = hasLateConflict || c.loadHistories(epoch)[index].hasLateConflict
+			hasConflict = hasConflict || c.loadHistories(epoch)[index].mayBeInConflict()
 		})
 	}
 	c.counts["series points"]++
 	subject := fmt.Sprintf("the point %+v of %s", point, sent)
 	isShort := point.CoveredCount < point.ExpectedCount || lossCount > possibleCount-point.CoveredCount
-	mayBePartial := isShort || lossCount > 0 || hasLateConflict || mayBeUnconfirmed || sent.series.IsPulled && c.hasLoss(sent)
+	mayBePartial := isShort || lossCount > 0 || hasConflict || mayBeUnconfirmed || sent.series.IsPulled && c.hasLoss(sent)
 	// Spare edges raise the expected count, and are never covered.
 	isOverExpected := point.ExpectedCount > possibleCount && !c.hasSpareEdges
 	if point.ExpectedCount < certainCount || isOverExpected || point.CoveredCount > len(lows) || isShort && !point.Partial || point.Partial && !mayBePartial {

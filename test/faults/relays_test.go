@@ -287,9 +287,3 @@ func TestRelayFailoverTime(t *testing.T) {
 	result.checkCompletionDelays(1, traffic.Epoch(firstIndex+gap*(len(faults)-1)), limit)
 	result.reportResult()
 }
-
-// mayBeConflictingMember reports whether two spools have sent different summaries, and a bundle may have one. That
-// stays counted, since no member can be taken out of the site's tables, and every answer must then name its edge as degraded.
-func (h *summaryHistory) mayBeConflictingMember() bool {
-	return h.mayBeMember && len(h.sent) > 1 && !h.hasOneSpool()
-}

@@ -96,6 +96,9 @@ func buildRelease(t *testing.T, commit string) *release {
 // provisionRelease runs the released init, which gives each coordinator three consecutive ports.
 func (c *harness) provisionRelease(directory string) (files provision.Cluster) {
 	arguments := []string{"init", directory}
+	if c.release.commit == latestReleaseCommit {
+		arguments = append(arguments, "--no-regions=false") // By default it adds a shard without regions.
+	}
 	// The upgrades from all releases run at once, on one address.
 	firstPort := map[string]int{olderReleaseCommit: 9500, previousReleaseCommit: 9600, latestReleaseCommit: 9700}[c.release.commit]
 	for shard := range c.shardCount {

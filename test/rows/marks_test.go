@@ -39,9 +39,11 @@ func TestConflictOutlastsItsSummaries(t *testing.T) {
 
 		answer, err := w.Admin().QueryParameters(t.Context(), w.formatMinute("dimension=src_port"))
 		testkit.RequireNoError(t, err)
-		isConflict := func(gap query.Gap) bool { return gap.Edge == "a" && gap.Reason == traffic.ReasonIdentityConflict }
-		if answer.Source != query.SourceRows || !answer.Partial || !slices.ContainsFunc(answer.Coverage.Missing, isConflict) {
-			t.Errorf("the answer from %s has partial=%t and lacks %+v, expected a conflict of edge a", answer.Source, answer.Partial, answer.Coverage.Missing)
+		isConflict := func(gap query.Gap) bool {
+			return gap.Edge == "a" && gap.Reason == traffic.ReasonIdentityConflict && gap.LostPackets > 0
+		}
+		if answer.Source != query.SourceRows || !answer.Partial || !slices.ContainsFunc(answer.Coverage.Degraded, isConflict) || len(answer.Coverage.Missing) > 0 {
+			t.Errorf("the answer from %s has partial=%t and the coverage %+v, expected that edge a is degraded", answer.Source, answer.Partial, answer.Coverage)
 		}
 	})
 }

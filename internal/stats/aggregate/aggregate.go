@@ -45,12 +45,14 @@ type epochState struct {
 	// regionViews maps the viewID of each region that has been viewed to its element, as in views.
 	regionViews sync.Map
 
-	// mutex protects reports, ignoredReports, conflictCount, directions, and the writes to revision.
+	// mutex protects reports, ignoredReports, firstSummaries, conflictCount, directions, and the writes to revision.
 	mutex sync.Mutex
 	// reports is indexed like config.Roster.edges.
 	reports []Report
-	// ignoredReports holds the reports of unlisted edges, without their summaries.
-	ignoredReports map[Report]bool
+	// ignoredReports holds the reports of unlisted edges.
+	ignoredReports map[traffic.EdgeID]*Report
+	// firstSummaries has the summaries of the conflicted edges, whose reports have a copy with the refused volumes as loss.
+	firstSummaries map[traffic.EdgeID]*summary.Summary
 	conflictCount  int
 	// directions is the union over the summaries.
 	directions   traffic.DirectionSet
@@ -65,11 +67,36 @@ type Report struct {
 	Edge traffic.EdgeID
 	// Summary has all of the edge's directions. It may be nil.
 	Summary *summary.Summary
-	// IsConflicted makes the edge missing with traffic.ReasonIdentityConflict, or degraded if a bundle has delivered it.
+	// IsConflicted makes the edge degraded with traffic.ReasonIdentityConflict, or missing if Summary counts nothing.
 	IsConflicted bool
+	// RefusedCount is the number of the edge's other summaries so far, if that is known, and RefusedVolumes their
+	// sum, which raises the upper bounds.
+	RefusedCount   int
+	RefusedVolumes summary.Volumes
 
 	// isInWholeBundle is set by Update.
 	isInWholeBundle bool
+}
+
+// countChanges returns the part of Aggregate.Revision that r stands for.
+func (r *Report) countChanges() uint64 {
+	count := uint64(r.RefusedCount)
+	if r.Summary != nil {
+		count++
+	}
+	if r.IsConflicted {
+		count++
+	}
+	return count
+}
+
+// addConflict includes the conflict of report, and reports whether r has changed.
+func (r *Report) addConflict(report Report) bool {
+	isChanged := report.IsConflicted && !r.IsConflicted || report.RefusedCount > r.RefusedCount
+	if r.IsConflicted = r.IsConflicted || report.IsConflicted; report.RefusedCount > r.RefusedCount {
+		r.RefusedCount, r.RefusedVolumes = report.RefusedCount, report.RefusedVolumes
+	}
+	return isChanged
 }
 
 // Describe returns what the edge has counted in direction.
@@ -85,7 +112,8 @@ func New(config Config) *Aggregate {
 		config:         config,
 		views:          map[viewID]*[traffic.DirectionCount]viewCache{},
 		reports:        make([]Report, len(config.Roster.edges)),
-		ignoredReports: map[Report]bool{},
+		ignoredReports: map[traffic.EdgeID]*Report{},
+		firstSummaries: map[traffic.EdgeID]*summary.Summary{},
 	}}
 	for _, dimension := range config.Schema.Dimensions {
 		a.views[viewID{Scope{}, dimension}] = new([traffic.DirectionCount]viewCache)
@@ -141,28 +169,39 @@ func (a *Aggregate) Update(reports ...Report) error {
 	for _, report := range reports {
 		index, isListed := a.config.Roster.indexByID[report.Edge]
 		if !isListed {
-			if report.Summary = nil; !a.ignoredReports[report] {
-				a.ignoredReports[report] = true
-				changeCount++
-			}
+			changeCount += a.ignoreReport(report)
 			continue
 		}
 		known := &a.reports[index]
+		previousCount := known.countChanges()
 		if known.Summary == nil && report.Summary != nil {
 			known.Summary, known.isInWholeBundle = cmp.Or(members[report.Edge], report.Summary), members[report.Edge] != nil
 			a.recordKeyLists(report.Summary)
 			a.directions |= report.Summary.Directions
 			a.summaryBytes.Add(int64(report.Summary.EncodedSize))
-			changeCount++
 		}
-		if report.IsConflicted && !known.IsConflicted {
-			known.IsConflicted = true
+		if known.addConflict(report) {
 			a.conflictCount++
-			changeCount++
 		}
+		if known.RefusedCount > 0 && known.Summary != nil && known.countChanges() > previousCount {
+			a.firstSummaries[report.Edge] = cmp.Or(a.firstSummaries[report.Edge], known.Summary)
+			known.Summary = a.firstSummaries[report.Edge].AddLoss(known.RefusedVolumes)
+		}
+		changeCount += known.countChanges() - previousCount
 	}
 	a.revision.Add(changeCount)
 	return nil
+}
+
+// ignoreReport records the report of an unlisted edge, and returns the rise of the revision.
+func (a *Aggregate) ignoreReport(report Report) uint64 {
+	known := cmp.Or(a.ignoredReports[report.Edge], new(Report))
+	previousCount := known.countChanges()
+	if a.ignoredReports[report.Edge] = known; report.Summary != nil {
+		known.Summary = new(summary.Summary)
+	}
+	known.addConflict(report)
+	return known.countChanges() - previousCount
 }
 
 // FindSummary returns all directions of the edge's summary, or nil.
@@ -176,7 +215,7 @@ func (a *Aggregate) FindSummary(edge traffic.EdgeID) *summary.Summary {
 	return a.reports[index].Summary
 }
 
-// Revision returns the number of summaries plus the number of conflicted edges.
+// Revision returns the number of summaries, refused ones included, plus the number of conflicted edges.
 func (a *Aggregate) Revision() uint64 { return a.revision.Load() }
 
 // MemoryBytes returns the approximate size of the summaries, the running sums, the merged tables and their missing edges.

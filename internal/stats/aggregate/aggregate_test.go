@@ -77,13 +77,17 @@ func TestViewsIgnoreOrderDuplicatesAndEarlierReads(t *testing.T) {
 		edges, roster := buildExactEdges(random, rapid.IntRange(1, 12).Draw(t, "edgeCount"), rapid.IntRange(0, 3000).Draw(t, "packetCount"))
 		a := New(Config{Schema: testSchema, Roster: roster})
 		added := map[traffic.EdgeID]bool{}
-		conflicted := map[traffic.EdgeID]bool{}
+		// Each refused summary has 7 packets.
+		refusedCounts, refusedSum := map[traffic.EdgeID]int{}, 0
 		for range 40 {
 			edge := edges[random.IntN(len(edges))]
 			switch operation := random.IntN(20); {
-			case operation == 0:
-				_ = a.Update(Report{Edge: edge.ID, IsConflicted: true})
-				conflicted[edge.ID] = true
+			case operation < 3:
+				refusedCounts[edge.ID]++
+				refusedSum++
+				count := refusedCounts[edge.ID]
+				report := Report{Edge: edge.ID, IsConflicted: true, RefusedCount: count, RefusedVolumes: summary.Volumes{{PacketCount: 7 * uint64(count)}}}
+				_ = a.Update(report, report)
 			case operation < 14:
 				_ = a.Add(edge.ID, edge.summary)
 				added[edge.ID] = true
@@ -97,13 +101,19 @@ func TestViewsIgnoreOrderDuplicatesAndEarlierReads(t *testing.T) {
 					t.Fatalf("scope %+v: %v", scope, err)
 				}
 				var expectedIDs []uint32
+				var expectedLoss float64
+				degradedCount := 0
 				for _, listed := range roster.ListEdges(scope) {
-					if added[listed.ID] && !conflicted[listed.ID] {
+					if added[listed.ID] {
 						expectedIDs = append(expectedIDs, uint32(listed.ID))
+						expectedLoss, degradedCount = expectedLoss+7*float64(refusedCounts[listed.ID]), degradedCount+min(refusedCounts[listed.ID], 1)
 					}
 				}
+				if view.Scopes.Packets.Loss.Value != expectedLoss || len(view.Coverage.Degraded) != degradedCount {
+					t.Fatalf("scope %+v: the loss is %g with %+v, expected %g", scope, view.Scopes.Packets.Loss.Value, view.Coverage.Degraded, expectedLoss)
+				}
 				if !slices.Equal(view.Coverage.Covered.ToArray(), expectedIDs) || len(view.Coverage.Missing) != len(roster.ListEdges(scope))-len(expectedIDs) ||
-					view.Revision != uint64(len(added)+len(conflicted)) {
+					view.Revision != uint64(len(added)+len(refusedCounts)+refusedSum) {
 					t.Fatalf("scope %+v: coverage is %+v at revision %d, expected edges %v", scope, view.Coverage, view.Revision, expectedIDs)
 				}
 			}

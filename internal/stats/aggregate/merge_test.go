@@ -168,7 +168,7 @@ func TestMergeInRoundsMatchesANaiveSum(t *testing.T) {
 						if !slices.EqualFunc(once.Entries.List(), expected, isSameEntry) || !slices.EqualFunc(retained.Entries.List(), expected, isSameEntry) {
 							t.Fatalf("round %d: %s of %+v differs from the %d expected entries", round, dimension, scope, len(expected))
 						}
-						if coveredCount := int(retained.Coverage.Covered.GetCardinality()); scope.Region == "" && coveredCount != end-min(round/3, 1) {
+						if coveredCount := int(retained.Coverage.Covered.GetCardinality()); scope.Region == "" && coveredCount != end {
 							t.Fatalf("round %d: %s covers %d of %d summaries", round, dimension, coveredCount, end)
 						}
 					}

@@ -138,13 +138,7 @@ func (a *Aggregate) ListRegionRevisions(regions []string) []uint32 {
 	for index, name := range regions {
 		edges := roster.regions[name]
 		for edgeIndex := range edges {
-			report := &a.reports[roster.indexByID[edges[edgeIndex].ID]]
-			if report.Summary != nil {
-				revisions[index]++
-			}
-			if report.IsConflicted {
-				revisions[index]++
-			}
+			revisions[index] += uint32(a.reports[roster.indexByID[edges[edgeIndex].ID]].countChanges())
 		}
 	}
 	return revisions

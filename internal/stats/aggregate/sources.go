@@ -13,7 +13,7 @@ import (
 // an update costs the new summaries and a pass over the edges that have none.
 type sourceSet struct {
 	revision uint64
-	// conflictCount is that of the aggregate. A conflict withdraws a summary, and so needs a new set.
+	// conflictCount is that of the aggregate. A conflict changes the status and the parameters of a summary, and so needs a new set.
 	conflictCount int
 	// awaited has the edges without a summary, and tally all the others.
 	awaited []edgeReport

@@ -18,10 +18,8 @@ import (
 type Source struct {
 	// HasSummary is set if the edge has a summary of any direction.
 	HasSummary, HasDirection bool
-	// IsConflicted is set if two different summaries have arrived.
+	// IsConflicted is set if two different summaries have arrived. The first one stays counted.
 	IsConflicted bool
-	// IsBundled is set if the edge's counts are in the tables of its site, from which a conflict cannot withdraw them.
-	IsBundled bool
 	// Missing is the reason that the summary gives for counting nothing, or empty.
 	Missing                traffic.Reason
 	CustomerMapDigest      uint64
@@ -50,7 +48,6 @@ func Describe(whole *summary.Summary, direction traffic.Direction) Source {
 	source := Source{
 		HasSummary:        true,
 		HasDirection:      true,
-		IsBundled:         sealed.Member != nil,
 		Missing:           sealed.Missing,
 		CustomerMapDigest: sealed.CustomerMapDigest,
 		PacketCount:       sealed.PacketCount,
@@ -112,7 +109,7 @@ func Classify(edge *traffic.Edge, direction traffic.Direction, source Source, ma
 	switch {
 	case !source.HasDirection && !edge.HasTraffic(direction):
 		status.IsExempt = true
-	case source.IsConflicted && !source.IsBundled:
+	case source.IsConflicted && !source.IsUsable():
 		status.Missing = traffic.ReasonIdentityConflict
 	case !source.HasSummary:
 		status.Missing = traffic.ReasonNoSummary

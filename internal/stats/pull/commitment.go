@@ -20,8 +20,6 @@ type Commitment struct {
 // NewCommitment describes a parsed summary whose encoding has digest.
 func NewCommitment(whole *summary.Summary, direction traffic.Direction, digest uint64) Commitment {
 	commitment := Commitment{Source: coverage.Describe(whole, direction), Digest: digest}
-	// A conflict must withdraw even a member of a bundle: if its digest is the clone's, the edge's reply for all epochs would mismatch.
-	commitment.IsBundled = false
 	if sealed := whole.SelectDirection(direction); sealed != nil {
 		commitment.Probability, commitment.interfaces = sealed.Probability, sealed.Interfaces
 	}

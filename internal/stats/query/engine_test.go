@@ -162,14 +162,14 @@ func TestCoverageNamesEveryGap(t *testing.T) {
 	if err := engine.Shards[0].(LocalShard).Source.(*aggregate.Aggregate).Update(aggregate.Report{Edge: 3, IsConflicted: true}); err != nil {
 		t.Fatal(err)
 	}
-	const commonGaps = "3:identity_conflict 4:dead_input %s8:configuration_mismatch 9:no_summary"
+	const commonGaps = "4:dead_input %s8:configuration_mismatch 9:no_summary"
 	for _, test := range []struct {
 		dimension                    traffic.Dimension
 		key, ids, mismatch, expected string
 	}{
-		{traffic.SrcPrefix, "192.0.2.0/24", "1-2,5-7", "", "192.0.2.0/24=50[50,53]"},
-		{traffic.Customer, "acme", "1-2,5,7", "6:configuration_mismatch ", "acme=40[40,43]"},
-		{traffic.DstPort, "80", "1-2,5-6", "7:configuration_mismatch ", "80=40[40,43]"},
+		{traffic.SrcPrefix, "192.0.2.0/24", "1-3,5-7", "", "192.0.2.0/24=60[60,63]"},
+		{traffic.Customer, "acme", "1-3,5,7", "6:configuration_mismatch ", "acme=50[50,53]"},
+		{traffic.DstPort, "80", "1-3,5-6", "7:configuration_mismatch ", "80=50[50,53]"},
 	} {
 		answer := mustQuery(t, engine, Request{Dimension: test.dimension, Keys: []string{test.key}})
 		var gaps []string
@@ -177,7 +177,9 @@ func TestCoverageNamesEveryGap(t *testing.T) {
 			gaps = append(gaps, strings.TrimPrefix(gap.Edge, "edge-")+":"+string(gap.Reason))
 		}
 		if strings.Join(gaps, " ") != fmt.Sprintf(commonGaps, test.mismatch) || answer.Coverage.CoveredIDs != test.ids ||
-			!slices.Equal(answer.Coverage.Degraded, []Gap{{Edge: "edge-5", Reason: traffic.ReasonCountedLoss, LostPackets: 3}}) ||
+			!slices.Equal(answer.Coverage.Degraded, []Gap{
+				{Edge: "edge-3", Reason: traffic.ReasonIdentityConflict}, {Edge: "edge-5", Reason: traffic.ReasonCountedLoss, LostPackets: 3},
+			}) ||
 			formatResults(answer.Results) != test.expected || !answer.Partial || answer.Revision != 9 {
 			t.Errorf("%s: answer is %+v", test.dimension, answer)
 		}

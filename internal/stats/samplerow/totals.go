@@ -72,6 +72,11 @@ func newTotals(source *sketch.Totals, probability float64) (t Totals) {
 	return t
 }
 
+// NewLossTotals returns the totals of only counted loss.
+func NewLossTotals(packetCount, byteCount uint64) *Totals {
+	return &Totals{TotalLostPackets: packetCount, totalLostBytes: byteCount}
+}
+
 // Add includes the totals of other edge-epochs.
 func (t *Totals) Add(other *Totals) {
 	for index := range firstMaximum {

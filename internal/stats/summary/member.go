@@ -245,19 +245,14 @@ func (s *Summary) FindMemberTable(schema sketch.Schema, dimension traffic.Dimens
 
 // AdoptSite returns a copy of the member s that has site, the tables of its bundle, for a sum that leaves out the members
 // in omitted. Those tables still have their counts, so the copy states their totals as an excess, which lowers the lower bounds.
-func (s *Summary) AdoptSite(site *Summary, omitted []*Summary) (first *Summary) {
+func (s *Summary) AdoptSite(site *Summary, omitted []*Summary) *Summary {
 	member := *s.Member
 	member.Site = site
-	for link := &first; s != nil; s = s.next {
-		copied := &Summary{Header: s.Header, Tables: slices.Clone(s.Tables), EncodedSize: s.EncodedSize, Member: &member}
+	return s.editCopy(func(copied *Summary) {
+		copied.Member = &member
 		for _, other := range omitted {
-			own := other.SelectDirection(s.Direction) // The members have the same directions.
+			own := other.SelectDirection(copied.Direction) // The members have the same directions.
 			copied.ExcessPackets, copied.ExcessBytes = min(copied.ExcessPackets+own.PacketCount, maxTotal), min(copied.ExcessBytes+own.ByteCount, maxTotal)
 		}
-		for i := range copied.Tables {
-			copied.Tables[i].Header = &copied.Header
-		}
-		*link, link = copied, &copied.next
-	}
-	return first
+	})
 }

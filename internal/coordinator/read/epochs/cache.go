@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/feed"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -96,10 +97,7 @@ func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic
 	index, customers := state.Feed.Find(epoch), entry.customers
 	entry.updateMutex.Lock()
 	defer entry.updateMutex.Unlock()
-	var reports []aggregate.Report
-	for edge := range roaring.Values(index.Conflicts) {
-		reports = append(reports, aggregate.Report{Edge: traffic.EdgeID(edge), IsConflicted: true})
-	}
+	reports := listConflicts(index)
 	err := c.store.ReadSummaries(epoch, coverage.SubtractEdges(index.Stored, entry.added), func(edge traffic.EdgeID, data []byte) error {
 		parsed, err := c.Validator.parseStored(epoch, edge, data, customers)
 		if err != nil {
@@ -119,6 +117,18 @@ func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic
 		entry.added = roaring.Or(entry.added, index.Stored)
 	}
 	return err
+}
+
+// listConflicts returns a report without a summary for each conflicted edge of index.
+func listConflicts(index feed.Entry) (reports []aggregate.Report) {
+	for edge := range roaring.Values(index.Conflicts) {
+		reports = append(reports, aggregate.Report{Edge: traffic.EdgeID(edge), IsConflicted: true})
+	}
+	for _, refused := range index.Refused {
+		report := &reports[index.Conflicts.Rank(uint32(refused.Edge))-1]
+		report.RefusedCount, report.RefusedVolumes = report.RefusedCount+1, report.RefusedVolumes.Add(refused.Volumes)
+	}
+	return reports
 }
 
 // evictEntries drops the least recently used entries that exceed the limits, and returns the size of the rest.

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -134,7 +135,9 @@ func (l *Loads) buildEdgeLoads(state *store.State, epoch traffic.Epoch, directio
 	loads := make([]api.EdgeLoad, len(edges))
 	schema, index := state.Catalog.Schema(epoch).SketchSchema(), state.Epoch(epoch)
 	setLoad := func(position int, parsed *summary.Summary) {
-		report := aggregate.Report{Summary: parsed, IsConflicted: parsed != nil && index.Conflicts.Contains(uint32(edges[position].ID))}
+		// An api.EdgeLoad with the reason of a conflict is counted.
+		source := coverage.Describe(parsed, direction)
+		report := aggregate.Report{Summary: parsed, IsConflicted: source.IsUsable() && index.Conflicts.Contains(uint32(edges[position].ID))}
 		loads[position] = api.NewEdgeLoad(&edges[position], report, direction, schema)
 	}
 	entry, isCached := l.cache.entries.Find(epoch)

@@ -56,7 +56,8 @@ func (c *commitmentCache) load(state *store.State, key directedEpoch, edges []tr
 	}
 	for edge := range roaring.Values(index.Conflicts) {
 		if commitment, isKnown := updated[traffic.EdgeID(edge)]; isKnown {
-			commitment.IsConflicted = true
+			// Either host may reply. If that is not the one of the first summary, its reply for all epochs would mismatch.
+			commitment.Missing = traffic.ReasonIdentityConflict
 			updated[traffic.EdgeID(edge)] = commitment
 		}
 	}

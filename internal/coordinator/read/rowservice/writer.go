@@ -171,7 +171,6 @@ type admission struct {
 	index *rowstore.Index
 	// checksums and conflicts describe the committed summaries, by epoch offset.
 	checksums [samplerow.MinuteEpochCount]map[traffic.EdgeID]uint32
-	conflicts [samplerow.MinuteEpochCount]*roaring.Bitmap
 }
 
 func (s *Service) newAdmission(blocks []queuedBlock, rowCount int) (*admission, error) {
@@ -188,7 +187,7 @@ func (s *Service) newAdmission(blocks []queuedBlock, rowCount int) (*admission, 
 		edges.Add(block.submission.GetEdge())
 	}
 	for offset := range a.checksums {
-		if a.checksums[offset], a.conflicts[offset], err = s.store.ReadChecksums(a.state, minute+traffic.Epoch(offset), edges); err != nil {
+		if a.checksums[offset], err = s.store.ReadChecksums(minute+traffic.Epoch(offset), edges); err != nil {
 			return nil, err
 		}
 	}
@@ -206,8 +205,6 @@ func (a *admission) admitSection(edge traffic.EdgeID, section *samplerow.Section
 		return false, false
 	case outcome != 0 || !hasSummary:
 		return false, true
-	case a.conflicts[offset].Contains(uint32(edge)):
-		return false, false
 	default:
 		return checksum == section.Checksum && a.index.Stored[offset].CheckedAdd(uint32(edge)), false
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -23,10 +24,19 @@ type Entry struct {
 	Stored *roaring.Bitmap
 	// Conflicts holds the edges that also sent other bytes. Before the cutoff, their first summary may be deleted.
 	Conflicts *roaring.Bitmap
+	// Refused has each distinct summary that has put an edge into Conflicts, in no order. It needs feature version 5.
+	Refused []RefusedSummary
 	// LateBytes is the size of the summaries if they are late, and otherwise 0.
 	LateBytes uint64
 	// CompactedRevision is the revision at which the store last deleted the late summaries, and emptied both bitmaps.
 	CompactedRevision uint64
+}
+
+// RefusedSummary describes a summary that is not the first of its edge and epoch.
+type RefusedSummary struct {
+	Edge     traffic.EdgeID
+	Checksum uint32
+	Volumes  summary.Volumes
 }
 
 var noEdges = roaring.New()
@@ -38,7 +48,7 @@ func NewEntry(epoch traffic.Epoch) Entry {
 
 // Revision grows whenever the entry changes.
 func (e Entry) Revision() uint64 {
-	return e.CompactedRevision + e.Stored.GetCardinality() + e.Conflicts.GetCardinality()
+	return e.CompactedRevision + e.Stored.GetCardinality() + e.Conflicts.GetCardinality() + uint64(len(e.Refused))
 }
 
 // Feed is an immutable list of entries in ascending order of their epochs. The zero value is empty.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/feed"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
@@ -82,7 +84,7 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 		tables := map[traffic.TableID][]*table{}
 		builder := u.newEpochBuilder(source, marker)
 		for _, id := range listTables(marker) {
-			t, err := u.buildLateTable(ctx, builder, id)
+			t, err := u.buildLateTable(ctx, builder, id, entry.Refused)
 			if err != nil {
 				return err
 			}
@@ -115,7 +117,7 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 }
 
 // buildLateTable is buildTable for late summaries.
-func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id traffic.TableID) (*table, error) {
+func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id traffic.TableID, refused []feed.RefusedSummary) (*table, error) {
 	if err := u.waitUntilIdle(ctx); err != nil {
 		return nil, err
 	}
@@ -127,13 +129,22 @@ func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id t
 	}
 	t.coverage.ExemptCount = 0 // An edge is exempt without a summary, so the epoch's own table has it.
 	t.lateEpochCounts = map[uint32]uint32{}
+	volumes := map[traffic.EdgeID]summary.Volumes{}
+	for _, other := range refused {
+		volumes[other.Edge] = volumes[other.Edge].Add(other.Volumes)
+	}
 	for _, edge := range source.Roster().ListEdges(aggregate.Scope{Region: id.Region}) {
 		switch {
 		case !edge.HasTraffic(id.Direction): // The epoch's own table lacks only the edges that have such traffic.
 		case source.FindSummary(edge.ID) == nil:
 			// The edge is in conflict with a deleted summary, which the epoch's own table goes on counting.
-			t.coverage.Degraded[edge.ID] = t.coverage.Missing[edge.ID]
+			gap := t.coverage.Missing[edge.ID]
 			delete(t.coverage.Missing, edge.ID)
+			lost := volumes[edge.ID][id.Direction]
+			gap.LostPackets = lost.PacketCount
+			t.coverage.Degraded[edge.ID] = gap
+			t.scopes.Packets.Loss.Value += float64(lost.PacketCount)
+			t.scopes.Bytes.Loss.Value += float64(lost.ByteCount)
 		default:
 			t.lateEpochCounts[uint32(edge.ID)] = 1
 		}

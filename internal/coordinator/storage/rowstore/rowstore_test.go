@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/rowpb"
@@ -164,6 +165,7 @@ func TestGapsNameEveryEdgeEpochThatIsNotCounted(t *testing.T) {
 	// A later conflict of an epoch adds to the earlier ones.
 	for _, conflict := range []Gap{{Edge: 5, First: firstMinute + 1}, {Edge: 6, First: firstMinute}, {Edge: foreignEdge, First: firstMinute}} {
 		batch := f.db.NewBatch()
+		testkit.RequireNoError(t, AddRefusedVolumes(f.db, batch, conflict.First, conflict.Edge, 0, summary.Volumes{{PacketCount: 100}}))
 		testkit.RequireNoError(t, errors.Join(AddConflicts(f.db, batch, conflict.First, roaring.BitmapOf(uint32(conflict.Edge))), batch.Commit(pebble.NoSync), batch.Close()))
 	}
 
@@ -184,16 +186,17 @@ func TestGapsNameEveryEdgeEpochThatIsNotCounted(t *testing.T) {
 		t.Errorf("the gaps are %v, expected %v", actual, expected)
 	}
 	row := count.Table.Lookup(traffic.KeyRange{}, traffic.Packets)
-	if row.Estimate.Value != 7 || row.Scope.Total != 7 || row.Scope.Loss.Value != 10 {
-		t.Errorf("the row is %+v, expected 7 of 7 packets and a loss of 10", row)
+	if row.Estimate.Value != 9 || row.Scope.Total != 9 || row.Scope.Loss.Value != 210 {
+		t.Errorf("the row is %+v, expected 9 of 9 packets and a loss of 210", row)
 	}
 	var memberships []aggregate.Membership
 	for _, member := range scope.Members {
 		memberships = append(memberships, aggregate.Membership{Edge: *member.Edge, EpochCount: int(member.End - max(member.First, firstMinute))})
 	}
 	counted := selection.ProveCoverage(aggregate.NewRangeRoster(memberships).Expect(aggregate.Scope{}), nil, nil)
-	if !counted.Covered.Equals(roaring.BitmapOf(1, 4, 7, 9)) || counted.MissingEdgeEpochCount != 8 || len(counted.Degraded) != 1 || counted.Degraded[0].LostPackets != 10 {
-		t.Errorf("the coverage is %+v, expected edges 1, 4, 7 and 9, 8 missing edge-epochs, and a loss of 10", counted)
+	if !counted.Covered.Equals(roaring.BitmapOf(1, 4, 5, 6, 7, 9)) || counted.MissingEdgeEpochCount != 6 || len(counted.Degraded) != 3 ||
+		counted.Degraded[0].LostPackets != 10 || counted.Degraded[1].LostPackets != 100 {
+		t.Errorf("the coverage is %+v, expected edges 1, 4 to 7 and 9, 6 missing edge-epochs, and losses of 10 and 100", counted)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -19,7 +18,7 @@ import (
 type spanReader struct {
 	*Selection
 	horizons  *rowpb.Horizons
-	conflicts map[traffic.Epoch]*roaring.Bitmap
+	conflicts map[traffic.Epoch]epochConflicts
 	// changes descend by epoch. enrolled and exempt apply until the last one, and are replaced, never modified.
 	changes          []memberChange
 	enrolled, exempt *roaring.Bitmap
@@ -125,9 +124,8 @@ func (r *spanReader) readMinutes(ctx context.Context) (err error) {
 
 // epochFacts is what the segments of a minute state about one epoch of the scope. A nil bitmap is empty.
 type epochFacts struct {
-	// candidates are enrolled, and have no conflict.
-	enrolled, exempt, candidates *roaring.Bitmap
-	// stored has the candidates with a section, and counted those whose section counts.
+	enrolled, exempt *roaring.Bitmap
+	// stored has the enrolled edges with a section, and counted those whose section counts.
 	stored, counted *roaring.Bitmap
 	gaps            [len(gapReasons)]*roaring.Bitmap
 }
@@ -137,20 +135,12 @@ func (f *epochFacts) addGap(reason traffic.Reason, edges *roaring.Bitmap) {
 	f.gaps[index] = unite(f.gaps[index], edges)
 }
 
-func (f *epochFacts) addConflicts(edges *roaring.Bitmap) {
-	if edges != nil && edges.Intersects(f.enrolled) {
-		f.addGap(traffic.ReasonIdentityConflict, roaring.And(edges, f.enrolled))
-		f.candidates = coverage.SubtractEdges(f.candidates, edges)
-	}
-}
-
 func (r *spanReader) readMinute(minute traffic.Epoch, segments []storedSegment) error {
 	var epochs [samplerow.MinuteEpochCount]epochFacts
 	first, last := max(minute, r.scope.First), min(minute+samplerow.MinuteEpochCount-1, r.scope.Last)
 	for epoch := first; epoch <= last; epoch++ {
 		r.advanceRoster(epoch)
-		epochs[epoch-minute] = epochFacts{enrolled: r.enrolled, exempt: r.exempt, candidates: r.enrolled}
-		epochs[epoch-minute].addConflicts(r.conflicts[epoch])
+		epochs[epoch-minute] = epochFacts{enrolled: r.enrolled, exempt: r.exempt}
 	}
 	for _, segment := range segments {
 		if err := r.readSegment(segment, &epochs); err != nil {
@@ -159,7 +149,8 @@ func (r *spanReader) readMinute(minute traffic.Epoch, segments []storedSegment) 
 	}
 	for epoch := first; epoch <= last; epoch++ {
 		facts := &epochs[epoch-minute]
-		absent := r.sets.subtract(facts.candidates, facts.stored)
+		r.addConflicts(facts, r.conflicts[epoch])
+		absent := r.sets.subtract(facts.enrolled, facts.stored)
 		if exempt := r.sets.intersect(absent, facts.exempt); exempt != nil {
 			r.exemptCount += int(exempt.GetCardinality())
 			absent, facts.counted = r.sets.subtract(absent, exempt), unite(facts.counted, exempt)
@@ -191,7 +182,7 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 			return err
 		}
 		facts := &epochs[offset]
-		edges := r.sets.intersect(stored, facts.candidates)
+		edges := r.sets.intersect(stored, facts.enrolled)
 		if isWhole = isWhole && edges == stored; edges == nil {
 			continue
 		}

@@ -61,7 +61,7 @@ func (u *update) compareWithDeleted(summary Summary, deletedIndexes map[traffic.
 		deletedIndexes[summary.Epoch] = deleted
 	}
 	switch edge := uint32(summary.Edge); {
-	case err == nil && deleted.Conflicts.Contains(edge):
+	case err == nil && deleted.Conflicts.Contains(edge) && u.state.FeatureVersion < catalog.FifthFeatureVersion:
 		return Conflict, nil
 	case err != nil || !deleted.Stored.Contains(edge):
 		return 0, err

@@ -54,8 +54,9 @@ func (u *update) limitCutoffToHistory(cutoff traffic.Epoch) (traffic.Epoch, erro
 
 // deleteSummaries deletes the summaries of the epochs in [first, end), and their entries in the feed.
 func (u *update) deleteSummaries(first, end traffic.Epoch) error {
+	err := u.deleteRefusedSummaries(u.state.Feed.From(first).Before(end))
 	u.state.Feed = u.state.Feed.Delete(first, end)
-	return u.deleteEpochs(prefixSummary, first, end)
+	return errors.Join(err, u.deleteEpochs(prefixSummary, first, end))
 }
 
 // deleteEpochs deletes the keys with prefix of the epochs in [first, end), which may be empty.

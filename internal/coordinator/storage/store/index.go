@@ -97,14 +97,16 @@ func (s *State) restoreIndexes(db *pebble.DB) error {
 		})
 	}
 	var entries []feed.Entry
+	refused, refusedErr := readRefusedSummaries(db)
 	addEntry := func(key, value []byte) error {
 		entry, err := decodeIndex(key, value)
+		entry.Refused = refused[entry.Epoch]
 		entries = append(entries, entry)
 		return err
 	}
 	err := readEpoch(prefixCutoff, &s.Cutoff)
 	s.LateCutoff = s.Cutoff
-	err = errors.Join(err, readEpoch(prefixLateCutoff, &s.LateCutoff), scanPrefix(db, prefixLateIndex, addEntry),
+	err = errors.Join(err, refusedErr, readEpoch(prefixLateCutoff, &s.LateCutoff), scanPrefix(db, prefixLateIndex, addEntry),
 		scanPrefix(db, prefixEpochIndex, func(key, value []byte) error {
 			if s.HighestEpoch = traffic.Epoch(decodeFirstField(key)); s.HighestEpoch < s.Cutoff {
 				return nil

@@ -30,6 +30,7 @@ const (
 	prefixRetirement         = 'q'
 	prefixSeal               = 'z'
 	prefixRosterChangeCount  = 'n'
+	prefixRefusedSummary     = 'o'
 )
 
 // encodeKey returns prefix followed by each field in big-endian order, so that keys sort by their fields.

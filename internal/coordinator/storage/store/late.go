@@ -89,7 +89,7 @@ func (u *update) compactLateMinutes() error {
 			emptied.CompactedRevision = entry.Revision()
 			compacted = append(compacted, emptied)
 		}
-		if err := u.deleteEpochs(prefixSummary, unit.First, unit.Last+1); err != nil {
+		if err := errors.Join(u.deleteEpochs(prefixSummary, unit.First, unit.Last+1), u.deleteRefusedSummaries(unit.Entries)); err != nil {
 			return err
 		}
 		byteCount -= unit.Entries.SumLateBytes()

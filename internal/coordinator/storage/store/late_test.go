@@ -51,8 +51,8 @@ func TestLateSummaryIsWrittenOnce(t *testing.T) {
 	s.expectOutcomes(t, summaries, Duplicate, Duplicate, Duplicate, Duplicate, NotEnrolled, Duplicate)
 	s.expectOutcomes(t, []Summary{{7, 2, []byte{9}}}, Conflict)
 	state := s.State()
-	if revision, _ := state.Feed.From(6).Before(12).SumRevisions(); state.Feed.Before(20).Len() != 2 || revision != 3 || state.Feed.SumLateBytes() != 3 || s.FindOutcome(summaries[1]) != Duplicate {
-		t.Errorf("the late revision is %d with %d bytes, expected 2 summaries and a conflict in 3 bytes", revision, state.Feed.SumLateBytes())
+	if revision, _ := state.Feed.From(6).Before(12).SumRevisions(); state.Feed.Before(20).Len() != 2 || revision != 4 || state.Feed.SumLateBytes() != 3 || s.FindOutcome(summaries[1]) != Duplicate {
+		t.Errorf("the late revision is %d with %d bytes, expected 2 summaries, a conflict and its refused summary in 3 bytes", revision, state.Feed.SumLateBytes())
 	}
 }
 
@@ -152,10 +152,10 @@ func TestFullLateStoreAcceptsAnEdgeWithinTheDay(t *testing.T) {
 	if _, err := readValue(s.db.Load(), encodeSummaryKey(1, 2)); !errors.Is(err, ErrNotFound) || s.State().Feed.SumLateBytes() != 1 {
 		t.Errorf("reading the oldest summary gives %v, and %d late bytes remain, expected only those of epoch 8", err, s.State().Feed.SumLateBytes())
 	}
-	s.expectOutcomes(t, []Summary{{1, 3, []byte{1}}, {1, 2, []byte{1}}, {2, 2, []byte{1}}, {1, 2, []byte{9}}}, Accepted, Duplicate, Conflict, RecordedConflict)
+	s.expectOutcomes(t, []Summary{{1, 3, []byte{1}}, {1, 2, []byte{1}}, {2, 2, []byte{1}}, {1, 2, []byte{9}}}, Accepted, Duplicate, Duplicate, RecordedConflict)
 	s.recordHistory()
 	s.restart()
-	if current, compacted := s.State().Feed.Before(6).SumRevisions(); current != 5 || compacted != 3 {
-		t.Errorf("the first minute has the revision %d, and was compacted at %d, expected 5 and 3", current, compacted)
+	if current, compacted := s.State().Feed.Before(6).SumRevisions(); current != 7 || compacted != 4 {
+		t.Errorf("the first minute has the revision %d, and was compacted at %d, expected 7 and 4", current, compacted)
 	}
 }

@@ -43,13 +43,9 @@ func (s *State) CheckExpected(shard int, epoch traffic.Epoch, edge traffic.EdgeI
 	return s.checkExpected(shard, Summary{Epoch: epoch, Edge: edge})
 }
 
-// ReadChecksums returns the summary.ComputeChecksum of each of edges that has a summary of epoch,
-// and the edges that have two. It knows the epochs from state.LateCutoff on.
-func (s *Store) ReadChecksums(state *State, epoch traffic.Epoch, edges *roaring.Bitmap) (checksums map[traffic.EdgeID]uint32, conflicts *roaring.Bitmap, err error) {
-	deleted, err := state.readDeletedIndex(s.db.Load(), epoch)
-	if err != nil {
-		return nil, nil, s.checkRead(err)
-	}
+// ReadChecksums returns the summary.ComputeChecksum of each of edges that has a summary of epoch.
+// It knows the epochs from State.LateCutoff on.
+func (s *Store) ReadChecksums(epoch traffic.Epoch, edges *roaring.Bitmap) (checksums map[traffic.EdgeID]uint32, err error) {
 	checksums = make(map[traffic.EdgeID]uint32, edges.GetCardinality())
 	err = scanRange(s.db.Load(), encodeKey(prefixChecksums, uint64(epoch)), encodeKey(prefixChecksums, uint64(epoch+1)), func(_, entries []byte) error {
 		for ; len(entries) >= checksumEntryBytes; entries = entries[checksumEntryBytes:] {
@@ -59,5 +55,5 @@ func (s *Store) ReadChecksums(state *State, epoch traffic.Epoch, edges *roaring.
 		}
 		return nil
 	})
-	return checksums, roaring.Or(deleted.Conflicts, state.Feed.Find(epoch).Conflicts), s.checkRead(err)
+	return checksums, s.checkRead(err)
 }

@@ -29,7 +29,7 @@ const (
 	Accepted Outcome = iota + 1
 	// Duplicate means that the same bytes were stored before.
 	Duplicate
-	// Conflict means that other bytes were stored before. The edge is added to the Conflicts of its feed.Entry.
+	// Conflict means that other bytes were stored before, and stay counted. The edge is added to the Conflicts of its feed.Entry.
 	Conflict
 	// Expired means that the epoch precedes State.LateCutoff.
 	Expired
@@ -128,7 +128,7 @@ func (u *update) addSummaries(payload []byte) error {
 			index.Stored, index.Conflicts = index.Stored.Clone(), index.Conflicts.Clone()
 		}
 		if *outcome == RecordedConflict {
-			index.Conflicts.Add(uint32(summary.Edge))
+			err = u.recordConflict(&index, summary)
 		} else if index.Stored.CheckedAdd(uint32(summary.Edge)) {
 			if *outcome = Accepted; isLate {
 				index.LateBytes += uint64(len(summary.Data))
@@ -138,7 +138,7 @@ func (u *update) addSummaries(payload []byte) error {
 			}
 			err = u.writeSummary(summary)
 		} else if *outcome, err = u.compareWithFirst(summary, summaries); *outcome == Conflict {
-			index.Conflicts.Add(uint32(summary.Edge))
+			err = u.recordConflict(&index, summary)
 		}
 		if err != nil {
 			return err
@@ -210,7 +210,7 @@ func (s *Store) FindOutcome(summary Summary) Outcome {
 	switch stored, err := readSummary(s.segments, s.db.Load(), summary.Epoch, summary.Edge); {
 	case err == nil && summary.isCopyOf(stored), errors.Is(err, ErrNotFound) && s.matchesDeleted(summary):
 		return Duplicate
-	case err == nil && index.Conflicts.Contains(uint32(summary.Edge)):
+	case err == nil && state.hasRecordedConflict(index, summary):
 		return Conflict
 	default:
 		return 0
