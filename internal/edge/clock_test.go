@@ -202,15 +202,19 @@ func TestDriftDuringAnOutageMarksOnlyTheShiftedEpochs(t *testing.T) {
 	}
 }
 
-// This is a documented limit. At 2,000 ppm the clock gains 0.6 s while its confirmation lasts, in steps that are each too small to be noticed.
-func TestLimitFastDriftEarlyInAnOutageIsUnmarked(t *testing.T) {
-	runFixture(t, func(_ *testing.T, f *fixture) {
+// At 2,000 ppm the clock gains 0.6 s, in steps that are each too small to be noticed. It passes the tolerance in epoch 26.
+func TestFastDriftEarlyInAnOutageIsMarked(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
 		const epochCount = 31
+		f.announceClockMark(true)
 		f.driftOffline(epochCount, 20*time.Millisecond)
 		f.sleepUntil(15 + 10*epochCount)
 		f.setAllSilent(false)
 		f.sleepUntil(80 + 10*epochCount)
-		f.expectReasons(append([]traffic.Reason{started}, slices.Repeat([]traffic.Reason{covered}, epochCount)...)...)
+		f.expectUnverified(20, 0, 0)
+		if header := f.findHeader(epochCount - 1); header.Missing != covered || !header.IsClockUnverified {
+			t.Errorf("the last epoch of the outage has reason %q and IsClockUnverified %t, expected its counts with the mark", header.Missing, header.IsClockUnverified)
+		}
 	})
 }
 

@@ -15,6 +15,10 @@ import (
 // maxDriftDivisor limits a clock's drift to 500 ppm, the most that NTP corrects.
 const maxDriftDivisor = 2000
 
+// maxUncheckedAge is that of the confirmation up to which a summary is not held, so that a failover delays none.
+// Only a drift of over 1% passes the tolerance by then.
+const maxUncheckedAge = 50 * time.Second
+
 // hasSlewsBit is set in the encoded verifiedUptime, which is never negative, of a payload that has heldSummary.slews.
 const hasSlewsBit = 1 << 63
 
@@ -75,7 +79,7 @@ func (e *edge) spoolSummary(epoch traffic.Epoch, encoded []byte, missing traffic
 	uptime, bootTime := e.readBootTime()
 	held := heldSummary{bootID: uptime.BootID, bootTime: bootTime, runUptime: e.startUptime, replacement: encoded, summary: encoded}
 	if e.isClockVerified {
-		if missing != "" || !mayHaveDrifted(uptime.Elapsed-e.verifiedUptime) && !e.awaitsExporters.Load() && !e.lacksExporter(epoch, held) {
+		if missing != "" || uptime.Elapsed-e.verifiedUptime <= maxUncheckedAge && !e.awaitsExporters.Load() && !e.lacksExporter(epoch, held) {
 			droppedCount, err = e.spool.Add(epoch, encoded)
 			return droppedCount, false, err
 		}
@@ -143,6 +147,10 @@ func (e *edge) decideSummary(epoch traffic.Epoch, held heldSummary, clocks uplin
 				return e.markClockUnverified(held)
 			}
 			return held.summary, true
+		}
+		// So fast a drift is no likelier than wrong clocks of the coordinators, as after their power loss, so the counts stay.
+		if !mayHaveDrifted(verifiedAge) {
+			return e.markClockUnverified(held)
 		}
 	}
 	isMissing := bytes.Equal(held.summary, held.replacement)

@@ -238,13 +238,14 @@ func TestAmendmentAcrossAMoveIsListedOnce(t *testing.T) {
 	})
 }
 
-func TestLimitAmendmentFromBeforeAMoveWaitsForTheFirstShard(t *testing.T) {
+func TestAmendmentFromBeforeAMoveIsAnsweredWithoutTheFirstShard(t *testing.T) {
 	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
 		epoch := traffic.EpochAt(f.moveRouter())
 		f.StopShard(0)
 		f.amender.spans.Store(&traffic.EpochSpans{{First: epoch, End: epoch + 1}})
-		time.Sleep(time.Minute)
-		f.assertUnmarked(f.Shards[1][0].Client, epoch)
+		time.Sleep(15 * time.Second)
+		f.assertAnswers(f.Shards[1][0].Client, epoch, true)
+		f.assertAnswers(f.Shards[2][0].Client, epoch, true)
 		f.StartShard(0)
 		time.Sleep(time.Minute)
 		f.assertAmended(epoch)

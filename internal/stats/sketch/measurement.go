@@ -73,10 +73,12 @@ func (t *Totals) CountCutOffSamples(fields traffic.FieldSet) (sampleCount uint64
 // HasCutOffSamples reports whether any of CutOffSamples is positive.
 func (t *Totals) HasCutOffSamples() bool { return t.CutOffSamples != Totals{}.CutOffSamples }
 
+// MaxAmbiguousPacketBytes is what each of Totals.AmbiguousPackets adds to an upper bound.
+const MaxAmbiguousPacketBytes = 256
+
 // BoundLostBytes returns the most that LostPackets add. A further segment of a counted buffer adds only its headers.
 func (t *Totals) BoundLostBytes() float64 {
-	const maxHeaderBytes = 256
-	return float64(t.LostPackets-t.AmbiguousPackets)*float64(t.MaxPacketBytes) + float64(t.AmbiguousPackets)*float64(min(t.MaxPacketBytes, maxHeaderBytes))
+	return float64(t.LostPackets-t.AmbiguousPackets)*float64(t.MaxPacketBytes) + float64(t.AmbiguousPackets)*float64(min(t.MaxPacketBytes, MaxAmbiguousPacketBytes))
 }
 
 // IsDegraded reports whether the totals have loss, excess or an unconfirmed template, so that an answer with them is partial.

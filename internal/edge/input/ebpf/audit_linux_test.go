@@ -175,12 +175,12 @@ func TestAuditReportsLastingDifferenceBelowMargin(t *testing.T) {
 	}
 }
 
-// This is a documented limit: one burst below the margin cannot be told from packets in flight.
-func TestLimitAuditMissesSingleBurstBelowMargin(t *testing.T) {
+// One burst below the margin cannot be told from packets in flight. boundBurst allows for it where something can take packets.
+func TestSingleBurstBelowMarginIsNoProvedLoss(t *testing.T) {
 	var link steadyLink
 	link.runEpoch(0)
 	if unseenCount, _ := link.runEpoch(10_000); unseenCount != 0 {
-		t.Errorf("the loss is %d: the audit now finds this burst, so make this a regression test and update the known issues", unseenCount)
+		t.Errorf("the loss is %d, expected 0", unseenCount)
 	}
 }
 

@@ -49,7 +49,7 @@ type epochState struct {
 	Missing     traffic.Reason
 	// UnseenCount is the packets that the interfaces counted and the programs did not.
 	UnseenCount uint64
-	// HiddenCount bounds the unseen packets that the segments of offloaded buffers may hide. It is no loss.
+	// HiddenCount bounds the unseen packets that packets in flight, or the segments of offloaded buffers, may hide. It is no loss.
 	HiddenCount uint64
 	// Excess bounds the traffic that the programs counted and that was not on the wire.
 	Excess volume

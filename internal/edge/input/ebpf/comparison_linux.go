@@ -1,6 +1,9 @@
 package ebpf
 
-import "github.com/rivermark/sketchmon/internal/traffic"
+import (
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
 
 // comparison holds the two ends of an audited interval.
 type comparison struct {
@@ -80,6 +83,18 @@ func (c comparison) boundHidden() int64 {
 	leastCount := c.rule.countLeast(end).subtract(c.rule.countLeast(start)).Packets
 	mostCount := c.rule.countMost(end).subtract(c.rule.countMost(start)).Packets
 	return max(min(c.countInterface().Packets, mostCount)-leastCount, 0)
+}
+
+// boundBurst returns the ambiguous packets that hold what an interface with current counters has received and the program
+// has not seen, although packets in flight may explain it.
+func (c comparison) boundBurst() int64 {
+	start, end := &c.start.Current, &c.end.Current
+	unseen := c.countInterface().subtract(c.rule.countLeast(end).subtract(c.rule.countLeast(start)))
+	if c.direction != traffic.Ingress || unseen.Packets <= c.countTolerance() {
+		return 0
+	}
+	byteCount := min(unseen.Bytes, unseen.Packets*c.maxPacketBytes)
+	return max(unseen.Packets, (byteCount+sketch.MaxAmbiguousPacketBytes-1)/sketch.MaxAmbiguousPacketBytes)
 }
 
 // isInterfaceShort reports whether the program certainly counted packets that the interface did not and will not.

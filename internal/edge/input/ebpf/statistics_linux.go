@@ -268,7 +268,12 @@ func (c *Capture) finishAudit(a *attachment, readAt time.Time) {
 		}
 		return later
 	})
-	if hiddenCount := compared.boundHidden(); unseenCount == 0 && hiddenCount > 0 {
+	hiddenCount := compared.boundHidden()
+	// Late counters differ by seconds of traffic in a healthy epoch.
+	if !a.Audit.HasLateCounters {
+		hiddenCount = max(hiddenCount, compared.boundBurst())
+	}
+	if unseenCount == 0 && hiddenCount > 0 {
 		// The program may have been attached for the earlier part of the interval only.
 		hadConsumer := a.HasEarlierConsumer
 		if a.HasEarlierConsumer = a.hasEarlierConsumer(); hadConsumer || a.HasEarlierConsumer {

@@ -128,6 +128,8 @@ func (e *exporter) discardAnnouncements(id domainID, stopTime time.Time) {
 	for _, a := range e.rates.announcements {
 		if a.Origin == id {
 			e.rates.setState(a, announcementDiscarded)
+			// A rate of the next run concerns only the time since the last refresh.
+			a.borrowedByOwn, a.borrowedByOthers = guessedCounters{}, guessedCounters{}
 		} else if origin := e.domains[a.Origin]; origin == nil || origin.restartTime.Before(stopTime) {
 			e.rates.setState(a, max(a.State, announcementDoubted))
 		}

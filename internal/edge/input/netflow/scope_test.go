@@ -96,17 +96,19 @@ func TestRestartKeepsTheAnnouncementsThatFollowIt(t *testing.T) {
 	}
 }
 
-// The rate rises in epoch 1, and the exporter restarts in epoch 4 before it has announced that.
+// The last announcement is in epoch 1. The exporter restarts in epoch 4, and its scope is its process ID, as softflowd's is.
 func TestFirstAnnouncementAfterARestartIsComparedWithTheLastBefore(t *testing.T) {
-	for rate, expectedFirst := range map[uint64]traffic.Epoch{10: 3, 40: 0} {
-		b, s, scope := newBench(t, announced), stream{1: 900}, newField(144, 4, 1)
-		s.send(b, 1, 300, 1, newOptions(10, scope))
-		for range 4 {
+	for rate, expectedFirst := range map[uint64]traffic.Epoch{10: 3, 40: 1} {
+		b, s := newBench(t, announced), stream{1: 900}
+		for epoch := range 4 {
+			if epoch < 2 {
+				s.send(b, 1, 300, 1, newOptions(10, newField(143, 4, 1)))
+			}
 			s.send(b, 1, 256, 0, newFlow(443, 1))
 			b.assertEpoch("complete", 10)
 		}
 		clear(s)
-		s.send(b, 1, 300, 1, newOptions(rate, scope))
+		s.send(b, 1, 300, 1, newOptions(rate, newField(143, 4, 2)))
 		b.assertAmendments(expectedFirst, 4)
 	}
 }
