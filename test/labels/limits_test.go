@@ -48,7 +48,7 @@ func TestKnownBugRowsMisstateWhyAnEdgeLacksTheDirection(t *testing.T) {
 	})
 }
 
-func TestKnownBugFirstPullThroughAFollowerLacksAnEdgeWhoseLinkIsSilent(t *testing.T) {
+func TestFirstPullThroughAFollowerHasAnEdgeWhoseLinkIsSilent(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := &fleet{Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 3}), t: t}
@@ -58,7 +58,7 @@ func TestKnownBugFirstPullThroughAFollowerLacksAnEdgeWhoseLinkIsSilent(t *testin
 		time.Sleep(time.Minute)
 		follower := f.Shards[0][slices.IndexFunc(f.Shards[0], func(node *testcluster.Node) bool { return node.ReadMetric("sketchmon_coordinator_leader") == 0 })]
 		host.SetRouteBlocked(follower, true)
-		f.assertMissing(follower.Client, "dimension=src_port", "lon-1 pull_timeout")
+		f.assertMissing(follower.Client, "dimension=src_port")
 		time.Sleep(time.Second)
 		f.assertMissing(follower.Client, "dimension=ttl")
 	})

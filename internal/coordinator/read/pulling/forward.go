@@ -21,14 +21,14 @@ import (
 const forwardingMargin = member.RemoteTimeout / 4
 
 // callEdges is the Transport of rounds. An edge reports to the leader, and may not reach a follower. So a follower also
-// sends a call through its leader if the edge has no stream here, loses it, or has left a pull on it unanswered.
+// sends a call through its leader if the edge has no stream here, loses it, or leaves this or an earlier pull on it unanswered.
 func (s *Service) callEdges(ctx context.Context, calls []pull.Call, minTimeout, maxTimeout time.Duration) {
 	leader, isFollower := s.peers.FindOwnLeader()
 	if !isFollower {
 		s.edges.Pull(ctx, calls, minTimeout, maxTimeout)
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxTimeout+forwardingMargin)
+	ctx, cancel := context.WithTimeout(ctx, maxTimeout+2*forwardingMargin)
 	defer cancel()
 	// forwarded has the requests by their index in calls. It has copies, since Edges.Pull modifies them.
 	forwarded := map[int]*querypb.PullRequest{}
@@ -43,11 +43,13 @@ func (s *Service) callEdges(ctx context.Context, calls []pull.Call, minTimeout, 
 	s.edges.Pull(ctx, calls, minTimeout, maxTimeout)
 	lost := map[int]*querypb.PullRequest{}
 	for index := range calls {
-		if forwarded[index] == nil && calls[index].Reply.GetReason() == string(pull.ReasonUnreachable) {
+		// A firewall that has forgotten an idle stream drops its packets, and so gives a timeout.
+		if reason := traffic.Reason(calls[index].Reply.GetReason()); forwarded[index] == nil && (reason == pull.ReasonUnreachable || reason == pull.ReasonTimeout) {
 			lost[index] = calls[index].Request
 		}
 	}
-	laterReplies := s.callLeader(ctx, leader, calls, lost, minTimeout)
+	deadline, _ := ctx.Deadline()
+	laterReplies := s.callLeader(ctx, leader, calls, lost, min(minTimeout, time.Until(deadline)-forwardingMargin/2))
 	group.Wait()
 	maps.Copy(replies, laterReplies)
 	for index, reply := range replies {
@@ -64,7 +66,7 @@ func isTransient(reply *querypb.PullReply) bool {
 // callLeader returns the replies to requests, or none if the call fails. It reads only the Edge of each of calls.
 func (s *Service) callLeader(ctx context.Context, leader catalog.Member, calls []pull.Call, requests map[int]*querypb.PullRequest, timeout time.Duration) map[int]*querypb.PullReply {
 	replies := map[int]*querypb.PullReply{}
-	if len(requests) == 0 {
+	if len(requests) == 0 || timeout <= 0 {
 		return replies
 	}
 	indexes, message := slices.Sorted(maps.Keys(requests)), &peerpb.PullCalls{TimeoutMs: uint32(timeout.Milliseconds())}
