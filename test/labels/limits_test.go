@@ -19,17 +19,6 @@ func (f *fleet) assertMissing(reader *client.Client, text string, expected ...st
 	}
 }
 
-func TestKnownBugPullByRegionLacksAnEdgeThatHasChangedItsRegion(t *testing.T) {
-	t.Parallel()
-	testcluster.Run(t, func(t *testing.T) {
-		f := startFleet(t, time.Minute)
-		must(f.Admin().UpdateEdges(t.Context(), []api.EdgeUpdate{{Name: "fra-2", Region: "lon"}}))
-		time.Sleep(time.Minute)
-		f.assertMissing(f.Admin(), "dimension=src_port&start=90s")
-		f.assertMissing(f.Admin(), "dimension=region%2Bsrc_port&start=90s", "fra-2 pull_mismatch")
-	})
-}
-
 // An edge that the roster exempts from the direction is not missing.
 func TestKnownBugRowsMisstateWhyAnEdgeLacksTheDirection(t *testing.T) {
 	t.Parallel()

@@ -72,6 +72,13 @@ func (r *Round) sumGroups() (*aggregate.GroupedView, error) {
 	selector := r.scope.Selector
 	builder := aggregate.NewGroupBuilder(selector)
 	edgesByGroup := map[string][]*edgeState{}
+	addEdges := func(group string, edges ...*edgeState) error {
+		table, err := r.sumEdges(edges, r.query.Schema())
+		if err == nil {
+			builder.AddTable(group, table)
+		}
+		return err
+	}
 	for index := range r.edges {
 		edge := &r.edges[index]
 		if edge.summary == nil {
@@ -79,7 +86,12 @@ func (r *Round) sumGroups() (*aggregate.GroupedView, error) {
 		}
 		if edge.query.Dimension == r.query.Dimension {
 			group := selector.FindSoleGroup(&edge.Edge)
-			edgesByGroup[group] = append(edgesByGroup[group], edge)
+			// A sum has each edge once, and one that has changed its region can return to a group.
+			if earlier := edgesByGroup[group]; len(earlier) == 0 || earlier[len(earlier)-1].ID != edge.ID {
+				edgesByGroup[group] = append(earlier, edge)
+			} else if err := addEdges(group, edge); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		table, err := r.sumEdges([]*edgeState{edge}, edge.query.Schema())
@@ -96,11 +108,9 @@ func (r *Round) sumGroups() (*aggregate.GroupedView, error) {
 		}
 	}
 	for group, edges := range edgesByGroup {
-		table, err := r.sumEdges(edges, r.query.Schema())
-		if err != nil {
+		if err := addEdges(group, edges...); err != nil {
 			return nil, err
 		}
-		builder.AddTable(group, table)
 	}
 	return builder.Build(), nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"runtime"
 	"slices"
-	"sort"
 	"unsafe"
 
 	"google.golang.org/protobuf/proto"
@@ -45,10 +44,12 @@ type Round struct {
 	Calls []Call
 
 	query *Query
-	// edges ascends by ID.
-	edges      []edgeState
-	scope      aggregate.Scope
-	firstEpoch Epoch
+	// edges ascends by ID. An edge that has changed its groups has an element, and a call, for each, since one reply sums its epochs.
+	edges []edgeState
+	// callIndexes has the index in edges of each of Calls.
+	callIndexes []int
+	scope       aggregate.Scope
+	firstEpoch  Epoch
 	// sums have the summaries of disjoint edges, and table is the sum of them all.
 	sums  []*aggregate.Aggregate
 	table *aggregate.Table
@@ -84,12 +85,13 @@ func (e *edgeEpoch) isIncluded() bool { return e.isEnrolled && !e.isExempt && e.
 func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 	r := &Round{query: query, scope: scope, firstEpoch: epochs[0]}
 	hasCustomer := query.ListFields().Contains(traffic.Customer)
+	// indexes has the newest element of r.edges for each edge.
 	indexes := map[traffic.EdgeID]int{}
 	var totalPackets float64
 	for epochIndex, epoch := range epochs {
 		for _, edge := range epoch.Roster.ListEdges(scope) {
 			index, isListed := indexes[edge.ID]
-			if !isListed {
+			if !isListed || !scope.Selector.HasSameGroups(&r.edges[index].Edge, &edge) {
 				index = len(r.edges)
 				indexes[edge.ID] = index
 				r.edges = append(r.edges, edgeState{Edge: edge, query: restrictQuery(query, scope.Selector, &edge), epochs: make([]edgeEpoch, len(epochs))})
@@ -101,10 +103,6 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 			status := coverage.Classify(&edge, query.Direction, commitment.Source, !hasCustomer || commitment.CustomerMapDigest == epoch.CustomerMapDigest)
 			if epoch.IsDeleted && status.Missing == traffic.ReasonNoSummary {
 				status.Missing = traffic.ReasonNotRetained
-			}
-			// One reply sums all the epochs, so it cannot follow an edge into another group.
-			if status.IsCounted() && !scope.Selector.HasSameGroups(&r.edges[index].Edge, &edge) {
-				status.Missing = ReasonMismatch
 			}
 			var packetCount, byteCount uint64
 			if isKnown := false; status.IsCounted() && query.StepEpochCount > 0 {
@@ -127,7 +125,7 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 			}
 		}
 	}
-	slices.SortFunc(r.edges, func(a, b edgeState) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortStableFunc(r.edges, func(a, b edgeState) int { return cmp.Compare(a.ID, b.ID) })
 	encoded := query.Encode()
 	for index, edge := range r.edges {
 		if request := edge.buildRequest(totalPackets, len(query.Keys)); request != nil {
@@ -135,7 +133,7 @@ func NewRound(query *Query, scope aggregate.Scope, epochs []Epoch) *Round {
 				request.Query = edge.query.Encode()
 			}
 			r.edges[index].isCalled = true
-			r.Calls = append(r.Calls, Call{Edge: edge.ID, Request: request})
+			r.Calls, r.callIndexes = append(r.Calls, Call{Edge: edge.ID, Request: request}), append(r.callIndexes, index)
 		}
 	}
 	return r
@@ -170,12 +168,10 @@ func (r *Round) Merge() error {
 	var group parallel.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	const callsPerTask = 64
-	for calls := range slices.Chunk(r.Calls, callsPerTask) {
+	for first := 0; first < len(r.Calls); first += callsPerTask {
 		group.Go(func() error {
-			for _, call := range calls {
-				// Other tasks write their edges' states, so the search must read only the IDs, and copy no element.
-				index := sort.Search(len(r.edges), func(index int) bool { return r.edges[index].ID >= call.Edge })
-				r.edges[index].acceptReply(call.Reply)
+			for position := first; position < min(first+callsPerTask, len(r.Calls)); position++ {
+				r.edges[r.callIndexes[position]].acceptReply(r.Calls[position].Reply)
 			}
 			return nil
 		})
