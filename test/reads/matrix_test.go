@@ -162,9 +162,9 @@ func (f *fleet) checkCell(reader *client.Client, index int, parameters, truthPar
 		parameters["key"] = keys
 	}
 	samples, err := retryPull(func() ([]sample, error) { return endpoint.read(f.t, reader, parameters) })
-	// One shard's limit on pulls makes an answer partial for a moment.
+	// One shard's limit on pulls makes an answer partial. Its whole burst is back after 20 s.
 	if err == nil && slices.ContainsFunc(samples, func(s sample) bool { return s.isPartial }) {
-		time.Sleep(5 * time.Second)
+		time.Sleep(20 * time.Second)
 		samples, err = endpoint.read(f.t, reader, parameters)
 	}
 	if err != nil {

@@ -82,6 +82,15 @@ func (m *Member) RefreshReports(ctx context.Context) {
 	})
 }
 
+// PollShard polls the members of the shard with the given number that were last polled before the given time. It takes at most PollTimeout.
+func (m *Member) PollShard(ctx context.Context, number int, before time.Time) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), PollTimeout)
+	defer cancel()
+	m.pollShards(ctx, []catalog.Shard{m.Store.State().Catalog.Shard(number)}, func(_ catalog.Shard, _ string, record peerRecord) bool {
+		return !record.isFailing() && record.polledAt.Before(before)
+	})
+}
+
 // ListSilentShards returns the other shards of which no member has replied to its last poll.
 func (m *Member) ListSilentShards() (numbers []int32) {
 	current := m.Store.State().Catalog

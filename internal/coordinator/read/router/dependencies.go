@@ -92,6 +92,7 @@ type Peers interface {
 type Reports interface {
 	FindRecentReport(name string) (member.Report, bool)
 	RefreshReports(ctx context.Context)
+	PollShard(ctx context.Context, number int, before time.Time)
 	ListSilentShards() (numbers []int32)
 	ListUnknownShards() (numbers []int32)
 }

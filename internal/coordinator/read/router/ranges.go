@@ -88,6 +88,11 @@ func (r *Router) findHighestCutoff(state *store.State, layer traffic.Layer) (hig
 	return highest
 }
 
+// isExtentOutdated reports whether a shard of layer has evicted a period of extent, so that a read which has failed or is partial should start again.
+func (r *Router) isExtentOutdated(ctx context.Context, state *store.State, layer traffic.Layer, extent history.Extent) bool {
+	return ctx.Err() == nil && extent.HasEvictions(r.listUsages(state.Catalog, layer)...)
+}
+
 // queryRange answers a request that has a Start and an End.
 func (r *Router) queryRange(ctx context.Context, request query.Request) (*query.Answer, error) {
 	state, extent, err := r.readExtent(ctx, &request)
@@ -99,6 +104,9 @@ func (r *Router) queryRange(ctx context.Context, request query.Request) (*query.
 		return nil, fmt.Errorf("%w: history covers %s to %s", query.ErrNotFound, extent.First.Start().Format(time.RFC3339), extent.Last.End().Format(time.RFC3339))
 	}
 	answer, err := r.queryShards(ctx, newConfirmedRead(state), resolved.Last, resolved.EpochCount(), request)
+	if (err != nil || answer.Partial) && r.isExtentOutdated(ctx, state, request.Layer, extent) {
+		return r.queryRange(ctx, request)
+	}
 	if err == nil {
 		query.Timeline{First: extent.Origin, Last: extent.Last}.MarkUncovered(answer, request.Start, request.End)
 	}
@@ -161,6 +169,10 @@ func (r *Router) Series(ctx context.Context, request api.SeriesRequest) (api.Ser
 	} else if source == query.SourceRows {
 		return r.buildRowSeries(ctx, request)
 	}
+	return r.buildHistorySeries(ctx, request)
+}
+
+func (r *Router) buildHistorySeries(ctx context.Context, request api.SeriesRequest) (api.Series, error) {
 	state, extent, err := r.readExtent(ctx, new(request.BuildCountRequest()))
 	if err != nil {
 		return api.Series{}, err
@@ -179,7 +191,11 @@ func (r *Router) Series(ctx context.Context, request api.SeriesRequest) (api.Ser
 			return r.queryShards(ctx, newConfirmedRead(state), resolved.Last, resolved.EpochCount(), step)
 		},
 	}
-	return source.BuildSeries(ctx, request)
+	series, err := source.BuildSeries(ctx, request)
+	if (err != nil || series.Partial) && r.isExtentOutdated(ctx, state, request.Layer, extent) {
+		return r.buildHistorySeries(ctx, request)
+	}
+	return series, err
 }
 
 // hasEndedEdgeEpochs reports whether the scope of request has an edge in an epoch of its range that can be queried by now.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,10 @@ func (s *shardSource) queryRemoteShard(ctx context.Context, request *query.Shard
 	}
 	start := time.Now()
 	encoded, err := r.peers.ReadShardWithin(s.number, timeout).QueryShard(ctx, message, options...)
+	// The shard has evicted a period since its last report. See isExtentOutdated.
+	if errors.Is(err, query.ErrNotFound) && s.isRange && request.Pull == nil && request.Rows == nil {
+		r.reports.PollShard(ctx, s.number, start)
+	}
 	if err != nil {
 		return reply, err
 	}

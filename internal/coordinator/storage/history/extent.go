@@ -48,6 +48,16 @@ func NewExtent(counted Range, duration time.Duration, usages ...*historypb.Usage
 	}
 }
 
+// HasEvictions reports whether usages, which are as in NewExtent, show that a shard has evicted a period of e.
+func (e Extent) HasEvictions(usages ...*historypb.Usage) bool {
+	for l, start := range NewExtent(e.Range, 0, usages...).retained.starts {
+		if start > e.retained.starts[l] {
+			return true
+		}
+	}
+	return false
+}
+
 // IncludeArchive returns the extent of a single field, which is stored by the hour for 13 months.
 func (e Extent) IncludeArchive() Extent {
 	e.firstArchive = e.retained.findOldest(archiveLevel)
