@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"context"
 	"errors"
 	"math"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/api/report"
 	"github.com/rivermark/sketchmon/internal/api/stepexport"
 	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -51,6 +53,13 @@ func TestBillAtItsStatedEndIsWholeOrPartial(t *testing.T) {
 						t.Errorf("%s after the end, the bill of %q has %+v, expected %g", delay, filter, result, count)
 					}
 				}
+			}
+		}
+		for _, compute := range []func(context.Context, url.Values) (*report.Percentiles, error){f.Admin().ComputePercentiles, f.Admin().ComputeAllPercentiles} {
+			end := time.Now().Truncate(5 * time.Minute).Add(5 * time.Minute)
+			time.Sleep(time.Until(end))
+			if answer := must(compute(t.Context(), must(url.ParseQuery(formatPeriod(end.Add(-10*time.Minute), end))))); answer.StepCount != 2 || answer.Partial {
+				t.Errorf("at their end, the percentiles are %+v, expected two complete steps", answer)
 			}
 		}
 	})

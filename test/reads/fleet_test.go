@@ -26,12 +26,17 @@ import (
 // attributes are the parts of a dimension beside the fields. The labels are on regions, edges and interfaces, in that order.
 var attributes = []string{"region", "edge", "label.continent", "label.role", "label.provider"}
 
-// hosts has the attributes of each edge. The even flows cross eth0, and the odd ones eth1.
-var hosts = []struct {
+type hostAttributes struct {
 	name, region, continent, role string
 	shard                         int
 	providers                     [2]string
-}{
+}
+
+// router is the edge of the layer routers. It has only the first flow of the first host, on the interface xe-0.
+var router = hostAttributes{"core-1", "core", "backbone", "none", 2, [2]string{"none", "none"}}
+
+// hosts has the edges of the default layer. The even flows cross eth0, and the odd ones eth1.
+var hosts = []hostAttributes{
 	{"fra-1", "fra", "europe", "cache", 0, [2]string{"lumen", "arelion"}},
 	{"fra-2", "fra", "europe", "none", 0, [2]string{"none", "lumen"}},
 	{"ams-1", "ams", "europe", "cache", 1, [2]string{"lumen", "none"}},
@@ -86,7 +91,7 @@ func listFlows(hostIndex int, epoch traffic.Epoch) (flows []testcluster.Flow) {
 	return flows
 }
 
-// fleet has hosts in the default layer, and the edge core-1 of the region core in the layer routers.
+// fleet has hosts and router.
 type fleet struct {
 	*testcluster.Cluster
 	t     *testing.T
@@ -124,12 +129,12 @@ func startFleet(t *testing.T, duration time.Duration) *fleet {
 			f.setLabel(catalog.LabelTarget{Edge: h.name, Interface: "eth" + strconv.Itoa(position)}, "provider", provider)
 		}
 	}
-	f.startHost("core-1", api.NewEdge{Region: "core", Layer: "routers"}, func(epoch traffic.Epoch) []testcluster.Flow {
+	f.startHost(router.name, api.NewEdge{Region: router.region, Layer: "routers"}, func(epoch traffic.Epoch) []testcluster.Flow {
 		flows := listFlows(0, epoch)[:1]
 		flows[0].Interface = "xe-0"
 		return flows
 	})
-	f.setLabel(catalog.LabelTarget{Region: "core"}, "continent", "backbone")
+	f.setLabel(catalog.LabelTarget{Region: router.region}, "continent", router.continent)
 	time.Sleep(duration)
 	return f
 }
@@ -153,9 +158,12 @@ func retryPull[Reply any](read func() (Reply, error)) (reply Reply, err error) {
 
 // sumTruth returns the true count of each key of the read in parameters.
 func sumTruth(parameters url.Values, start, end time.Time) map[string]float64 {
-	counts := map[string]float64{}
-	for hostIndex, h := range hosts {
-		for index := range flowCount {
+	counts, layerHosts, layerFlowCount := map[string]float64{}, hosts, flowCount
+	if parameters.Has("layer") {
+		layerHosts, layerFlowCount = []hostAttributes{router}, 1
+	}
+	for hostIndex, h := range layerHosts {
+		for index := range layerFlowCount {
 			values := map[string]string{"region": h.region, "edge": h.name, "label.continent": h.continent, "label.role": h.role, "label.provider": h.providers[index%2]}
 			isMatch := true
 			for _, condition := range slices.Concat(parameters["label"], []string{"region=" + parameters.Get("region"), "edge=" + parameters.Get("edge")}) {
@@ -165,6 +173,9 @@ func sumTruth(parameters url.Values, start, end time.Time) map[string]float64 {
 			for name, column := range columns {
 				values[name] = column.values[index]
 				isMatch = isMatch && (!parameters.Has(name) || slices.Contains(column.filters[parameters.Get(name)], index))
+			}
+			if h == router {
+				values["interface"] = "xe-0"
 			}
 			var key []string
 			for name := range strings.SplitSeq(parameters.Get("dimension"), traffic.FieldSeparator) {

@@ -43,6 +43,7 @@ func listCells(t *testing.T) (cells []url.Values) {
 		for _, filter := range filters {
 			addCell(part, filter)
 		}
+		addCell(part, "layer=routers")
 		for _, other := range parts[:index] {
 			addCell(part+traffic.FieldSeparator+other, "")
 			addCell(other+traffic.FieldSeparator+part, filters[random.IntN(len(filters))])
@@ -202,7 +203,10 @@ func (f *fleet) checkCell(reader *client.Client, index int, parameters, truthPar
 	return false, nil
 }
 
-// The quick tier reads each cell at three of the combinations of a time and an endpoint, and the slow tier at all.
+// regressionCells have ended a coordinator, or counted 0.
+var regressionCells = []string{"dimension=ttl&src_country=DE", "dimension=region&src_asn=64496-64497"}
+
+// The quick tier reads each other cell at three of the combinations of a time and an endpoint, and the slow tier at all.
 func TestEveryReadIsRightOrAStatedLimit(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
@@ -217,7 +221,7 @@ func TestEveryReadIsRightOrAStatedLimit(t *testing.T) {
 			times := []string{"", "pull=true", period, period + "&source=rows", period + "&pull=true"}
 			combinations := random.Perm(len(times) * len(endpoints))
 			combinations = slices.DeleteFunc(combinations, func(c int) bool { return c%len(times) < 2 && endpoints[c/len(times)].needsRange })
-			if !testkit.IsSlowTier() {
+			if !testkit.IsSlowTier() && !slices.Contains(regressionCells, cell.Encode()) {
 				combinations = combinations[:3]
 			}
 			for _, combination := range combinations {

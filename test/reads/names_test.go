@@ -210,3 +210,21 @@ func TestZeroOfMissingEdgesIsMarked(t *testing.T) {
 		}
 	})
 }
+
+func TestSplitByRegionRepeatsEachKeyAndItsMark(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, time.Minute)
+		for _, text := range []string{"dimension=dst_addr&key=192.0.2.0/24", "dimension=customer&key=dropped"} {
+			answer := must(f.query(text + "&expand=regions"))
+			for _, region := range answer.Regions {
+				if actual, expected := region.Results[0], answer.Results[0]; actual.Key != expected.Key || actual.IsUnknown != expected.IsUnknown {
+					t.Errorf("%s: region %s has %+v, and the fleet %+v", text, region.Region, actual, expected)
+				}
+			}
+			if len(answer.Regions) != 3 {
+				t.Errorf("%s has %d regions, expected 3", text, len(answer.Regions))
+			}
+		}
+	})
+}

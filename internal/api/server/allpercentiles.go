@@ -26,7 +26,10 @@ func (s *server) serveAllPercentiles(w http.ResponseWriter, r *http.Request, par
 	if request.HasSubset() {
 		return newBadRequest("the percentiles of all customers take one region, not %q", request.FormatRegions())
 	}
-	request.End = slices.MinFunc([]time.Time{request.End, s.Backend.ChooseDefaultEpoch().End()}, time.Time.Compare)
+	// The first batch waits for the epoch before an exact end that is about to be counted.
+	if newest := s.Backend.ChooseDefaultEpoch(); !request.IsEndExact || request.End.After((newest + 1).End()) {
+		request.End = slices.MinFunc([]time.Time{request.End, newest.End()}, time.Time.Compare)
+	}
 	// A batch takes a gigabyte and all processors but one.
 	if !s.allPercentiles.TryLock() {
 		return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator is already computing the percentiles of all customers")

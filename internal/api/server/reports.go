@@ -95,6 +95,7 @@ func (s *server) resolvePercentileRequest(ctx context.Context, parameters url.Va
 		return request, 0, newBadRequest("percentile needs the parameter start")
 	}
 	request, err = s.resolveCustomerRequest(ctx, parameters)
+	request.IsEndExact = isExactTime(parameters, "end")
 	return request, percentile, cmp.Or(err, checkTotalFilters(request))
 }
 

@@ -163,6 +163,7 @@ func (r *Router) Series(ctx context.Context, request api.SeriesRequest) (api.Ser
 	if err := r.confirmSubset(ctx, &request.Request); err != nil {
 		return api.Series{}, err
 	}
+	r.waitForExactEnd(ctx, &request.Request)
 	request.HasEdges = func() bool { return r.hasEndedEdgeEpochs(request.Request) }
 	if source := r.selectSource(request.BuildCountRequest()); source == query.SourcePull {
 		return r.pullSeries(ctx, request)

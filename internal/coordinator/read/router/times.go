@@ -26,14 +26,20 @@ func (r *Router) FindOrigin(ctx context.Context, start time.Time) (time.Time, er
 	return findLayerOrigin(state.Catalog, prunedEpoch, query.FindLayer(ctx), start).Start(), err
 }
 
-// queryWholeRange is querySource for a range. No part of its time that has passed is left out of an exact
-// end, and none that has expired reads as a time without edges.
-func (r *Router) queryWholeRange(ctx context.Context, request query.Request) (*query.Answer, error) {
+// waitForExactEnd reports whether request has an exact end that has passed, and then waits until the default epoch reaches that.
+func (r *Router) waitForExactEnd(ctx context.Context, request *query.Request) (isEndDue bool) {
 	// The margin is for a client that calls at the end by its own clock.
-	isEndDue := request.IsEndExact && !request.End.After(r.clock.ReadClock().Add(traffic.EpochDuration))
+	isEndDue = request.IsEndExact && !request.End.After(r.clock.ReadClock().Add(traffic.EpochDuration))
 	for epoch := r.ChooseDefaultEpoch(); isEndDue && epoch.End().Before(request.End) && ctx.Err() == nil; {
 		epoch = r.WaitForDefaultEpoch(ctx, epoch)
 	}
+	return isEndDue
+}
+
+// queryWholeRange is querySource for a range. No part of its time that has passed is left out of an exact
+// end, and none that has expired reads as a time without edges.
+func (r *Router) queryWholeRange(ctx context.Context, request query.Request) (*query.Answer, error) {
+	isEndDue := r.waitForExactEnd(ctx, &request)
 	answer, err := r.querySource(ctx, request)
 	switch {
 	case err == nil && isEndDue && answer.End.Before(request.End):
