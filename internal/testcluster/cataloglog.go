@@ -61,7 +61,7 @@ func (n *Node) ReadCatalogLog() (log CatalogLog, _ error) {
 			return log, err
 		}
 		for _, change := range changes {
-			change.OpenEpoch, change.Delay = 0, nil
+			change.OpenEpoch, change.Delay, change.RosterChangeCount = 0, nil, 0
 			encoded, err := json.Marshal(change)
 			if err != nil {
 				return nil, err
