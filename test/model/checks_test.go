@@ -157,10 +157,11 @@ func newSingleDraw(candidates []edgeEpoch, coveredCount int) ([]draw, error) {
 	return []draw{{candidates, coveredCount, coveredCount}}, nil
 }
 
-// checkCount also requires bounds without width, since nothing was sampled or rounded.
+// checkCount also requires bounds without width, since nothing was sampled or rounded. Only a clone's traffic raises the upper one.
 func (m *model) checkCount(s selection, draws []draw, key string, result query.Result) error {
 	lower, upper := m.boundKey(s, draws, key)
-	if result.Estimate < lower || result.Estimate > upper || result.Lower != result.Estimate || result.Upper != result.Estimate {
+	if result.Estimate < lower || result.Estimate > upper || result.Lower != result.Estimate ||
+		result.Upper < result.Estimate || result.Upper > result.Estimate+m.boundClonedTraffic(s, draws) {
 		return fmt.Errorf("key %q has %.0f in [%.0f, %.0f], expected an exact count from %.0f to %.0f", key, result.Estimate, result.Lower, result.Upper, lower, upper)
 	}
 	return nil
@@ -191,6 +192,14 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 	// A host can join and report while the reads run, before the model knows it.
 	isExpected := func(e edgeEpoch) bool { return e.isRequired || hasID(coverage.CoveredIDs, e.host.id) }
 	if total := m.sumKey(s, filter(m.listEdgeEpochs(s, first, last, false), isExpected), ""); total > 0 && m.isGapPredictable(s, first, last, coverage) {
+		for _, gap := range coverage.Degraded {
+			// The refused summaries of a clone are uncounted traffic. Their packets have the edge's mean length.
+			s.edge = getHostName(gap)
+			own, packets := m.listEdgeEpochs(s, first, last, false), s
+			if packets.measure = traffic.Packets; gap.LostPackets > 0 {
+				total += float64(gap.LostPackets) * m.sumKey(s, own, "") / m.sumKey(packets, own, "")
+			}
+		}
 		if expected := answer.Total / total; math.Abs(coverage.EstimatedTrafficShare-expected) > maxShareError {
 			return fmt.Errorf("the estimated traffic share is %.3f, expected about %.3f", coverage.EstimatedTrafficShare, expected)
 		}

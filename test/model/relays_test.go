@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -198,6 +199,18 @@ func (w *world) cloneHost() bool {
 	h.clonedEpochs, h.reroutedAt = append(h.clonedEpochs, epochRange{first, traffic.EpochAt(time.Now())}), time.Now()
 	w.recordStep("stop the clone")
 	return true
+}
+
+// boundClonedTraffic returns the most that the refused summaries of draws may add to an upper bound.
+func (m *model) boundClonedTraffic(s selection, draws []draw) (bound float64) {
+	packetSize := 1.0
+	if s.measure == traffic.Bytes {
+		packetSize, s.measure = math.MaxUint16, traffic.Packets // A lost packet may have any length.
+	}
+	for _, d := range draws {
+		bound += packetSize * m.sumKey(s, filter(d.candidates, func(e edgeEpoch) bool { return containsEpoch(e.host.clonedEpochs, e.epoch) }), "")
+	}
+	return bound
 }
 
 // isCausedByClone reports whether gap, of an answer from first to last, names the conflict of a host with its clone.
