@@ -93,7 +93,8 @@ func (run *ModelRun) IsAfter(fault Fault, now time.Time) bool {
 	return run.Fault == fault && !now.Before(run.Start)
 }
 
-func (run *ModelRun) applyFault() (datagrams []ModelDatagram) {
+// ApplyFault returns the datagrams in the order of their arrival, with the lost ones.
+func (run *ModelRun) ApplyFault() (datagrams []ModelDatagram) {
 	const bufferedCount = 5
 	affectedCount := 0
 	for _, d := range run.Datagrams {
@@ -101,9 +102,8 @@ func (run *ModelRun) applyFault() (datagrams []ModelDatagram) {
 			switch affectedCount++; run.Fault {
 			case FaultReordering:
 				if run.Random.IntN(3) == 0 {
-					datagrams = append(datagrams, ModelDatagram{Time: d.Time.Add(run.DrawDuration(time.Second)), Payload: d.Payload, Sender: d.Sender})
 					d.Time = d.Time.Add(run.DrawDuration(40 * time.Millisecond))
-					datagrams[len(datagrams)-1].Time = datagrams[len(datagrams)-1].Time.Add(40 * time.Millisecond)
+					datagrams = append(datagrams, ModelDatagram{Time: d.Time.Add(1 + run.DrawDuration(time.Second)), Payload: d.Payload, Sender: d.Sender})
 				}
 			case FaultLoss:
 				if run.Random.IntN(5) == 0 {
@@ -130,7 +130,7 @@ func (run *ModelRun) applyFault() (datagrams []ModelDatagram) {
 // a fault that loses or changes something is near. startEdge returns a new run of the edge, with the same data directory.
 func (run *ModelRun) Check(t *testing.T, startEdge func() ModelEdge) {
 	t.Helper()
-	edge, datagrams, trueCounts := startEdge(), run.applyFault(), map[traffic.Epoch]uint64{}
+	edge, datagrams, trueCounts := startEdge(), run.ApplyFault(), map[traffic.Epoch]uint64{}
 	for _, d := range datagrams {
 		trueCounts[traffic.EpochAt(d.Time)] += d.PacketCount
 	}

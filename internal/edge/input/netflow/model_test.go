@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -58,6 +60,10 @@ type modelExporter struct {
 	now, bootTime time.Time
 	// sequences is indexed by domain, with 0 for the template counter.
 	sequences map[uint32]uint32
+}
+
+func newModelExporter(d dialect, run *inputtest.ModelRun) *modelExporter {
+	return &modelExporter{dialect: d, run: run, bootTime: run.Start.Add(-24 * time.Hour), sequences: map[uint32]uint32{0: 3000, 1: 5_000_000, 6: 700}}
 }
 
 func (e *modelExporter) send(domain uint32, u usage, packetCount uint64, sets ...[]byte) {
@@ -117,8 +123,7 @@ func TestModelExporterIsCompleteIfHealthyAndTrueIfComplete(t *testing.T) {
 				t.Run(fmt.Sprintf("%s/%s/%d", name, fault, seed), func(t *testing.T) {
 					t.Parallel()
 					run := inputtest.NewModelRun(seed, fault)
-					e := modelExporter{dialect: d, run: run, bootTime: run.Start.Add(-24 * time.Hour), sequences: map[uint32]uint32{0: 3000, 1: 5_000_000, 6: 700}}
-					e.exportBursts([]time.Duration{300 * time.Millisecond, 7 * time.Second}[seed%2])
+					newModelExporter(d, run).exportBursts([]time.Duration{300 * time.Millisecond, 7 * time.Second}[seed%2])
 					settings := ExporterConfig{Kind: KindPackets, SampledDirection: traffic.IngressOnly, MaxPacketRate: 1e6 * float64(seed/2%2)}
 					if seed%3 == 0 {
 						settings.Kind, settings.MaxDelay = KindFlows, 10*time.Second
@@ -137,6 +142,32 @@ func TestModelExporterIsCompleteIfHealthyAndTrueIfComplete(t *testing.T) {
 						}}
 					})
 				})
+			}
+		}
+	}
+}
+
+func TestModelCaptureIsCompleteIfHealthyAndTrueIfComplete(t *testing.T) {
+	for name, d := range dialects {
+		for _, fault := range []inputtest.Fault{inputtest.FaultNone, inputtest.FaultReordering, inputtest.FaultLoss, inputtest.FaultStall, inputtest.FaultExporterRestart} {
+			for seed := range inputtest.CountModelSeeds() {
+				run := inputtest.NewModelRun(seed, fault)
+				newModelExporter(d, run).exportBursts(2 * time.Second)
+				r, err := NewCaptureReceiver(ExporterConfig{DefaultRate: 100, SampledDirection: traffic.IngressOnly}, traffic.Ingress, true)
+				testkit.RequireNoError(t, err)
+				var recorder meter.Recorder
+				recorder.Reset(inputtest.NewSettings(0, 1), 1)
+				var expectedCount uint64
+				for _, datagram := range run.ApplyFault() {
+					if expectedCount += datagram.PacketCount; datagram.Payload != nil {
+						_ = r.Record(&recorder, datagram.Payload, router, datagram.Time) // FinishCapture reports it.
+					}
+				}
+				measurement, facts, err := r.FinishCapture(&recorder)
+				isComplete, isHealthy := err == nil && facts.Reason == "" && !measurement.IsDegraded(), fault == inputtest.FaultNone || fault == inputtest.FaultReordering
+				if isComplete && measurement.PacketCount != expectedCount || isHealthy && !isComplete {
+					t.Errorf("%s with %s and seed %d has %d packets, %+v, %v; expected %d", name, fault, seed, measurement.PacketCount, facts, err, expectedCount)
+				}
 			}
 		}
 	}

@@ -210,9 +210,8 @@ func (m *messageReader) chooseRate(t *template) (rate uint32, _ *announcement, e
 		rate, err = r.readRate()
 	}
 	if rate == 0 && err == nil {
-		if query := m.readRecordScope(t); query != m.lastQuery {
-			m.lastQuery, m.isLookupNew = query, true
-			if m.lastLookup = e.rates.find(query); m.lastLookup.found != nil && e.config.OverrideRate == 0 {
+		if m.updateQuery(t) {
+			if m.lastLookup, m.isLookupNew = e.rates.find(m.lastQuery), true; m.lastLookup.found != nil && e.config.OverrideRate == 0 {
 				m.noteUse(m.lastLookup.found.refresh)
 			}
 		}

@@ -1,6 +1,10 @@
 package netflow
 
-import "github.com/rivermark/sketchmon/internal/traffic"
+import (
+	"cmp"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
 
 // optionalID is an identifier plus 1, or 0 for none.
 type optionalID uint64
@@ -63,20 +67,25 @@ func (m *messageReader) readOptionsScope() rateScope {
 	return scope
 }
 
-// readRecordScope returns the scope of m.record, a record of t. Its interface is the one on which it was sampled.
-func (m *messageReader) readRecordScope(t *template) rateScope {
-	r, e := &m.record, m.exporter
-	query := rateScope{Domain: m.header.domain, Sampler: r.readID(slotSampler), Selector: r.readID(slotSelector), Template: optionalID(t.id) + 1}
-	if !e.rates.hasInterfaceScope {
-		return query
+// updateQuery sets m.lastQuery to the scope of m.record, a record of t, and reports whether that has changed it.
+// The interface of that scope is the one on which the record was sampled.
+func (m *messageReader) updateQuery(t *template) (isChanged bool) {
+	r, e, query := &m.record, m.exporter, &m.lastQuery
+	sampler, selector := r.readID(slotSampler), r.readID(slotSelector)
+	var index optionalID
+	var direction traffic.DirectionSet
+	if e.rates.hasInterfaceScope {
+		direction = cmp.Or(r.readDirection(&e.config), e.config.SampledDirection)
+		if index = r.readInterfaceID(slotInput); direction == traffic.EgressOnly {
+			index = r.readInterfaceID(slotOutput)
+		}
 	}
-	if query.Direction = r.readDirection(&e.config); query.Direction == 0 {
-		query.Direction = e.config.SampledDirection
+	// readRecords clears the query before each set, within which the domain and the template are constant.
+	if query.Template != 0 && query.Sampler == sampler && query.Selector == selector && query.Interface == index && query.Direction == direction {
+		return false
 	}
-	if query.Interface = r.readInterfaceID(slotInput); query.Direction == traffic.EgressOnly {
-		query.Interface = r.readInterfaceID(slotOutput)
-	}
-	return query
+	*query = rateScope{Domain: m.header.domain, Sampler: sampler, Selector: selector, Template: optionalID(t.id) + 1, Interface: index, Direction: direction}
+	return true
 }
 
 func (s rateScope) namesSampler() bool { return s.Sampler != 0 || s.Selector != 0 }

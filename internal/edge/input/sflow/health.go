@@ -138,10 +138,10 @@ func (r *Receiver) isStopped(e *exporter, epoch traffic.Epoch, now time.Time) bo
 func (r *Receiver) addSilenceLoss(loss *epochLoss, e *exporter, s telemetry.Silence, epoch traffic.Epoch, end time.Time) {
 	duration := end.Sub(s.Start)
 	isDead := s.Start.Before(epoch.Start()) && duration > traffic.EpochDuration &&
-		(!e.hasCounterSample || duration > r.config.SilenceTimeout || e.heartbeat.IsOverdue(duration, r.config.SilenceTimeout))
+		(!e.hasCounterSample || e.heartbeat.IsOverdue(duration, r.config.SilenceTimeout))
 	if isDead && s.Start != e.amendedSilence {
 		e.amendedSilence = s.Start
-		r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, epoch)
+		r.amendments.AmendSince(s.Start, max(r.config.SilenceTimeout, telemetry.GapFactor*e.heartbeat.Interval), epoch)
 	}
 	switch weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout)); {
 	case e.device.config.MaxPacketRate > 0:

@@ -253,3 +253,24 @@ func TestDeadAgentHasOnlyADeclaredBound(t *testing.T) {
 		assertAmendments(t, receiver, 4, 6)
 	}
 }
+
+// The port's counters show at second 61 that it has had ten times the packets of its samples since second 41.
+func TestCounterShortfallAmendsItsInterval(t *testing.T) {
+	receiver := newTestReceiver(Config{})
+	replayEpochs(receiver, 9, generateSeries(testAgent, 1, 1, 91, 1, func(index uint32) [][]byte {
+		samples := [][]byte{sample{Source: 1, Input: 1, Output: 2, Rate: 1000, Frame: testFrame}.Encode()}
+		if index%20 == 0 {
+			samples = append(samples, buildCounters(1, 1000*index+9000*(max(index, 40)-40), 0, 0))
+		}
+		return samples
+	}))
+	assertAmendments(t, receiver, 4, 6)
+}
+
+func TestIdleAgentWithALongPollingIntervalKeepsTheOthersCounts(t *testing.T) {
+	idle := generateSeries(otherAgent, 1, 1, 400, 90, repeatSamples(testSample, emptyCounters))
+	letters := describeEpochs(replayEpochs(newTestReceiver(Config{}), 36, buildSteadySeries(testAgent, 1, 0, 361), idle))
+	if strings.Contains(letters[10:], "m") {
+		t.Errorf("the epochs are %s, expected none to be missing after the second poll", letters)
+	}
+}

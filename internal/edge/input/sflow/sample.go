@@ -273,6 +273,7 @@ func (r *sampleReader) readCounterSample(sample *counterSample) {
 		counters = sample.sent
 	}
 	interval, isValid := p.advanceCounters(counters, sample.sequence)
+	startTime, wasShort := p.counterTime, p.shortfall > 0
 	p.counterTime = r.now
 	// Agents also report the counters of interfaces that they are not meant to sample.
 	isMeantToCount := p.isSampled || p.isListed || !d.hasSelectedSample && len(d.config.Interfaces) == 0
@@ -284,7 +285,10 @@ func (r *sampleReader) readCounterSample(sample *counterSample) {
 	p.shortfall = 0
 	if isValid && isMeantToCount && !d.config.IgnoresCounters {
 		p.shortfall = p.reconciler.findShortfall(interval, float64(d.computeWeight(rate)), counterTolerance)
-		r.loss.shortfalls[p] += p.shortfall
+		// The later intervals of a lasting shortfall are marked in advance.
+		if r.loss.shortfalls[p] += p.shortfall; p.shortfall > 0 && !wasShort {
+			r.amendments.AmendSince(startTime, telemetry.MaxEvidenceDelay, r.recorder.Settings().Epoch)
+		}
 	}
 }
 
