@@ -10,6 +10,8 @@
 - Its threshold is 5%: below the 10% that the default budget leaves, so that a full history defers nothing, and above the 2% at which minutes and hours would be evicted to make room for the backlog.
 - The leader's own disk would have been simpler to read. But one full disk would then stop a shard that can go on without that member.
 
+**Wrong at first.** The first version decoded a summary and refused it at once. Each edge then sent it again every 0.4 s, and under the quota history recorded nothing for three minutes. The refusal now precedes the decoding, and is sent only after the next measurement of the disks.
+
 **Tests.** `TestShardWithFullDisksDefersSummariesAndLosesNone`, `TestEachDiskPressureDefersMoreSummaries`, `TestDiskPressureIsThatOfAMajority`.
 
 **Cost.** Live answers are partial while summaries are deferred. An overload that lasts longer than the edges' spools still loses epochs, which are then named as missing.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,9 @@ type admission struct {
 	// diskPressure is a store.DiskPressure.
 	diskPressure atomic.Int32
 	deferralLog  rate.Sometimes
+	// refusalMutex protects refusals, which answer the deferred summaries.
+	refusalMutex sync.Mutex
+	refusals     []func()
 }
 
 // submitSummary calls acknowledge now, or after the commit of candidate.
@@ -32,6 +36,10 @@ func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowle
 	err := cmp.Or(a.config.Store.State().CheckServed(), a.config.Shards.CheckAcceptsSummaries())
 	if err != nil {
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
+		return
+	}
+	if err := a.checkSpace(candidate.Epoch); err != nil {
+		a.deferRefusal(func() { acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error()) })
 		return
 	}
 	var decoded *summary.Summary
@@ -52,8 +60,6 @@ func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowle
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, "the edge is not enrolled in the epoch, and its first epoch may yet be corrected")
 	} else if outcome := a.config.Store.FindOutcome(candidate); outcome != 0 {
 		acknowledge(describeOutcome(outcome))
-	} else if err := a.checkSpace(candidate.Epoch); err != nil {
-		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
 	} else if isLive {
 		a.live.submit(candidate, acknowledge)
 	} else {
