@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 // CatalogLog is the stored changes of one shard, without the fields that describe when that shard applied them.
 type CatalogLog []LogEntry
 
-// LogEntry is a change and its JSON.
+// LogEntry is a change, and its JSON without the alert rules.
 type LogEntry struct {
 	catalog.Change
 	Encoded string
@@ -25,10 +26,18 @@ type LogEntry struct {
 
 // CountCommonEntries returns the length of the longest prefix of both logs.
 func (l CatalogLog) CountCommonEntries(other CatalogLog) (count int) {
-	for count < min(len(l), len(other)) && l[count].Encoded == other[count].Encoded {
+	for count < min(len(l), len(other)) && l[count].Encoded == other[count].Encoded && l.hasSameRules(other, count) {
 		count++
 	}
 	return count
+}
+
+// hasSameRules compares the alert rules of the entries at index. A log may lack them only if a later entry of its own has replaced them.
+func (l CatalogLog) hasSameRules(other CatalogLog, index int) bool {
+	isReplaced := func(log CatalogLog) bool {
+		return log[index].AlertRules == nil && slices.ContainsFunc(log[index:], func(entry LogEntry) bool { return entry.AlertRules != nil })
+	}
+	return reflect.DeepEqual(l[index].AlertRules, other[index].AlertRules) || isReplaced(l) || isReplaced(other)
 }
 
 // IsPrefixOf reports whether other starts with every entry of l.
@@ -62,7 +71,9 @@ func (n *Node) ReadCatalogLog() (log CatalogLog, _ error) {
 		}
 		for _, change := range changes {
 			change.OpenEpoch, change.Delay, change.RosterChangeCount = 0, nil, 0
-			encoded, err := json.Marshal(change)
+			withoutRules := change
+			withoutRules.AlertRules = nil
+			encoded, err := json.Marshal(withoutRules)
 			if err != nil {
 				return nil, err
 			}

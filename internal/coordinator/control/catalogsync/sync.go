@@ -13,8 +13,8 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-// errSlowSync indicates changes that need a customer map.
-var errSlowSync = errors.New("the copy of a customer map is in progress")
+// errSlowSync indicates changes that are large, or need a customer map.
+var errSlowSync = errors.New("the copy of a customer map is in progress, or that of another large change")
 
 // slowSync is a request to runSlowSyncs.
 type slowSync struct {
@@ -71,7 +71,7 @@ func (s *Syncer) syncChanges(ctx context.Context, source peerpb.CoordinatorClien
 			return errSlowSync
 		}
 		if err = s.syncCustomerMaps(ctx, source, changes); err == nil {
-			err = s.proposeSyncedChanges(ctx, state.Seal, changes)
+			err = s.proposeSyncedChanges(ctx, state.Seal, changes, mayBeSlow)
 		}
 		// A mismatch is expected only if another member has copied changes meanwhile.
 		if err != nil && (!errors.Is(err, catalog.ErrVersionMismatch) || s.store.State().Catalog.Version() == current.Version()) {
@@ -86,12 +86,15 @@ func (s *Syncer) fetchChanges(ctx context.Context, source peerpb.CoordinatorClie
 	return peercall.ReadChanges.Call(ctx, source, request)
 }
 
-func (s *Syncer) proposeSyncedChanges(ctx context.Context, seal uint64, changes []catalog.Change) error {
-	command, err := store.EncodeCopiedChanges(changes, s.readCurrentEpoch())
-	if err != nil {
-		return err
+func (s *Syncer) proposeSyncedChanges(ctx context.Context, seal uint64, changes []catalog.Change, mayBeSlow bool) error {
+	commands, err := s.store.EncodeCopy(changes, s.readCurrentEpoch(), seal)
+	if err == nil && len(commands) > 1 && !mayBeSlow {
+		return errSlowSync
 	}
-	return s.log.ProposeCommand(ctx, store.GuardCommand(seal, command))
+	for index := 0; err == nil && index < len(commands); index++ {
+		err = s.log.ProposeCommand(ctx, commands[index])
+	}
+	return err
 }
 
 // retireForeignLog makes this shard a copy, because the cluster's log lacks its version of the catalog. It returns that reason.

@@ -55,6 +55,10 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 	if err := json.Unmarshal(payload, &changes); err != nil {
 		return u.refuse(fmt.Errorf("%w: %w", errMalformedCommand, err))
 	}
+	return u.applyDecodedChanges(changes, isCopy, rollbackVersion)
+}
+
+func (u *update) applyDecodedChanges(changes []catalog.Change, isCopy bool, rollbackVersion uint64) error {
 	if err := u.checkSeal(); err != nil {
 		return u.refuse(err)
 	}
@@ -103,10 +107,9 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 	if err != nil {
 		return err
 	}
-	for _, change := range changes {
-		if err := errors.Join(WriteChange(u.batch, change), u.writeAuditEntry(change)); err != nil {
-			return err
-		}
+	needsCheckpoint, err := u.writeChanges(changes, previousVersion)
+	if err != nil {
+		return err
 	}
 	if err := errors.Join(u.completeActivation(), u.deleteResolvedJoins(), u.deleteResolvedAmendments()); err != nil {
 		return err
@@ -116,7 +119,7 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 			return err
 		}
 	}
-	if isRollback || u.state.Catalog.Version()/checkpointInterval > previousVersion/checkpointInterval {
+	if isRollback || needsCheckpoint {
 		if err := u.writeCheckpoint(); err != nil {
 			return err
 		}
@@ -128,6 +131,9 @@ func (u *update) applyChanges(payload []byte, isCopy bool, rollbackVersion uint6
 	return nil
 }
 
+// replayBatchBytes limits the changes that a replay decodes at once.
+const replayBatchBytes = 4 << 20
+
 // replayChanges returns the result of the stored changes up to lastVersion. It starts from
 // the checkpoint, and decodes the others in parallel, since a month of autoscaling leaves millions.
 func replayChanges(db *pebble.DB, lastVersion uint64) (*catalog.Catalog, error) {
@@ -137,6 +143,7 @@ func replayChanges(db *pebble.DB, lastVersion uint64) (*catalog.Catalog, error) 
 		return nil, err
 	}
 	var encoded [][]byte
+	byteCount := 0
 	changes, errs := make([]catalog.Change, batchLength), make([]error, batchLength)
 	applyBatch := func() error {
 		clear(changes)
@@ -145,14 +152,15 @@ func replayChanges(db *pebble.DB, lastVersion uint64) (*catalog.Catalog, error) 
 		for index := 0; index < len(encoded) && err == nil; index++ {
 			err = replayed.Apply(changes[index])
 		}
-		encoded = encoded[:0]
+		clear(encoded)
+		encoded, byteCount = encoded[:0], 0
 		return err
 	}
-	err = scanRange(db, encodeKey(prefixChange, replayed.Version()+1), featureVersionKey, func(key, value []byte) error {
-		if decodeFirstField(key) > lastVersion {
+	err = scanEncodedChanges(db, replayed.Version(), func(version uint64, value []byte) error {
+		if version > lastVersion {
 			return errStopScan
 		}
-		if encoded = append(encoded, slices.Clone(value)); len(encoded) < batchLength {
+		if encoded, byteCount = append(encoded, value), byteCount+len(value); len(encoded) < batchLength && byteCount < replayBatchBytes {
 			return nil
 		}
 		return applyBatch()
@@ -285,15 +293,12 @@ func (u *update) compactChanges(rosterChangeCount uint64) error {
 	// The current catalog decides, since a later change can have enrolled a removed edge's name again.
 	snapshot := compacted.Snapshot(lastEpoch)
 	snapshot.Labels = slices.DeleteFunc(snapshot.Labels, u.state.Catalog.IsLabelOrphan)
-	return errors.Join(
-		u.batch.DeleteRange(encodeKey(prefixChange, 0), encodeKey(prefixChange, compacted.Version()), nil),
-		WriteChange(u.batch, snapshot),
-	)
+	return u.replaceChanges(0, snapshot)
 }
 
 // scanChanges visits the stored changes that follow version, with their encoded size.
 func scanChanges(db *pebble.DB, version uint64, visit func(change catalog.Change, byteCount int) error) error {
-	return scanRange(db, encodeKey(prefixChange, version+1), featureVersionKey, func(_, value []byte) error {
+	return scanEncodedChanges(db, version, func(_ uint64, value []byte) error {
 		var change catalog.Change
 		if err := json.Unmarshal(value, &change); err != nil {
 			return err

@@ -25,4 +25,7 @@ const (
 	commandRetirement       = 12
 	commandPendingAmendment = 21
 	commandRows             = 70
+
+	// This needs feature version 5.
+	commandStagedChanges = 13
 )

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/rivermark/sketchmon/internal/catalog"
 )
 
@@ -71,14 +73,19 @@ func (u *update) deleteUnusedCustomerMaps() error {
 
 // ReadCustomerMap returns the encoded customer map that has the given digest, or ErrNotFound.
 func (s *Store) ReadCustomerMap(digest uint64) ([]byte, error) {
-	var encoded []byte
-	lower := encodeKey(prefixCustomerMap, digest)
-	err := scanRange(s.db.Load(), lower, append(slices.Clone(lower), 0xff), func(_, chunk []byte) error {
-		encoded = append(encoded, chunk...)
-		return nil
-	})
+	encoded, err := readChunks(s.db.Load(), digest)
 	if encoded == nil {
 		err = errors.Join(err, fmt.Errorf("customer map %016x: %w", digest, ErrNotFound))
 	}
 	return encoded, s.checkRead(err)
+}
+
+// readChunks returns the stored chunks that have digest, joined.
+func readChunks(db *pebble.DB, digest uint64) (encoded []byte, _ error) {
+	lower := encodeKey(prefixCustomerMap, digest)
+	err := scanRange(db, lower, append(slices.Clone(lower), 0xff), func(_, chunk []byte) error {
+		encoded = append(encoded, chunk...)
+		return nil
+	})
+	return encoded, err
 }

@@ -69,6 +69,9 @@ func (u *update) raiseFeatureVersion(payload []byte) error {
 	if err := checkSupported(version); err != nil {
 		return err
 	}
-	u.state.FeatureVersion = max(u.state.FeatureVersion, version)
-	return WriteFeatureVersion(u.batch, u.state.FeatureVersion)
+	previous := u.state.FeatureVersion
+	if u.state.FeatureVersion = max(previous, version); previous < catalog.FifthFeatureVersion && version >= catalog.FifthFeatureVersion {
+		err = u.splitFirstChange()
+	}
+	return errors.Join(err, WriteFeatureVersion(u.batch, u.state.FeatureVersion))
 }

@@ -139,6 +139,8 @@ func (s *Store) ApplyCommand(stored segment.Command, batch *pebble.Batch) (any, 
 		err = update.applyChanges(payload, s.shard != catalog.FirstShard, 0)
 	case commandCopiedChanges:
 		err = update.applyChanges(payload, true, 0)
+	case commandStagedChanges:
+		err = update.applyStagedChanges(payload)
 	case commandRollback:
 		err = update.applyRollback(payload)
 	case commandRecoveryEnd:
