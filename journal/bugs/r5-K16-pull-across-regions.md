@@ -11,5 +11,3 @@
 **Test.** `TestPullFollowsAnEdgeFromRegionToRegion`, which replaces the test that asserted the gap.
 
 **Cost.** One further request to such an edge.
-
-**Still open: K18.** History stores one sum of an edge's totals for each period, so that cannot be divided at a change within the period.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 func TestPullFollowsAnEdgeFromRegionToRegion(t *testing.T) {
@@ -49,5 +50,43 @@ func TestPullFollowsAnEdgeFromRegionToRegion(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestTotalsFollowAnEdgeFromRegionToRegion(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := &fleet{t: t, Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 1, Retention: 5 * time.Minute})}
+		host := f.startHost("fra-1", api.NewEdge{Region: "fra"}, func(epoch traffic.Epoch) []testcluster.Flow { return listFlows(0, epoch) })
+		start := time.Now().Truncate(time.Minute).Add(time.Minute)
+		time.Sleep(time.Until(start.Add(85 * time.Second)))
+		must(f.Admin().UpdateEdges(t.Context(), []api.EdgeUpdate{{Name: "fra-1", Region: "lon"}}))
+		changeEpoch := traffic.EpochAt(time.Now()) + 1
+		time.Sleep(time.Until(start.Add(3*time.Minute + 5*time.Second)))
+		host.Stop()
+		time.Sleep(time.Until(start.Add(4*time.Minute + 5*time.Second)))
+		changeMinute := changeEpoch.Start().Truncate(time.Minute)
+		check := func(end, fraEnd, lonStart time.Time, missingCount int) {
+			t.Helper()
+			sum := func(start, end time.Time) float64 {
+				return sumTruth(url.Values{"dimension": {"edge"}}, start, end)["fra-1"]
+			}
+			expected := map[string]float64{"fra-1+fra": sum(start, fraEnd), "fra-1+lon": sum(lonStart, start.Add(3*time.Minute))}
+			answer, actual := must(f.query("dimension=edge%2Bregion"+formatPeriod(start, end))), map[string]float64{}
+			for _, result := range answer.Results {
+				actual[result.Key] = result.Estimate
+			}
+			if c := answer.Coverage; !maps.Equal(actual, expected) || c.ExpectedEdgeEpochCount-c.CoveredEdgeEpochCount != missingCount || answer.Partial != (missingCount > 0) {
+				t.Errorf("the totals are %v with %+v, expected %v and %d missing epochs", actual, c, expected, missingCount)
+			}
+			if actual := must(f.query("dimension=edge&region=fra" + formatPeriod(start, end))).Results[0].Estimate; actual != expected["fra-1+fra"] {
+				t.Errorf("the total in fra is %g, expected %g", actual, expected["fra-1+fra"])
+			}
+		}
+		check(start.Add(3*time.Minute), changeEpoch.Start(), changeEpoch.Start(), 0)
+		check(start.Add(4*time.Minute), changeEpoch.Start(), changeEpoch.Start(), 6)
+		// History now has only the minute of the change.
+		time.Sleep(10 * time.Minute)
+		check(start.Add(3*time.Minute), changeMinute, changeMinute.Add(time.Minute), 6)
 	})
 }

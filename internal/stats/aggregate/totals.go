@@ -165,56 +165,78 @@ func (t *edgeTotals) readTotals(table *Table, id traffic.EdgeID) {
 	}
 }
 
+// TotalsPeriod is the totals table of some epochs, and the roster of those.
+type TotalsPeriod struct {
+	View   *View
+	Roster *Roster
+}
+
 // GroupTotals divides view, a totals table that has at least the edges of scope, among the groups of
 // scope's Selector. Each table of the result has the total of its group under the zero key.
 // Unless groups is nil, only those have a table. The scopes and the coverage are those of the whole scope.
-func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRange bool) *GroupedView {
+//
+// An edge for which roster.IsAmbiguous is counted from periods instead, which are disjoint parts of the range. Its other epochs are missing.
+func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRange bool, periods ...TotalsPeriod) *GroupedView {
 	selector, expected := scope.Selector, roster.Expect(scope)
 	builder, tally := NewGroupBuilder(selector), coverage.NewTally()
 	tally.Covered = roaring.And(view.Coverage.Covered, expected.IDs)
-	missing, degraded := indexGaps(view.Coverage.Missing), indexGaps(view.Coverage.Degraded)
 	findGroup := selector.newGroupFinder(groups)
+	// readCounts has the epochs that periods have of each ambiguous edge.
+	readCounts := map[traffic.EdgeID]int{}
 	var totals edgeTotals
-	for index := range expected.Edges {
-		edge := &expected.Edges[index]
-		epochCount := expected.CountEpochs(edge.ID)
-		if roster.IsAmbiguous(scope, edge.ID) {
-			tally.AddMissing(edge, traffic.ReasonNotRecorded, epochCount)
-			continue
-		}
-		if gap, isMissing := missing[edge.Name]; isMissing && !view.Coverage.Covered.Contains(uint32(edge.ID)) {
-			tally.Covered.Add(uint32(edge.ID)) // Prove then takes the gap as it is.
-			gap.EpochCount = max(gap.EpochCount, 1)
-			tally.Missing.Add(edge.ID, gap.LimitEpochs(epochCount))
-		}
-		if gap, isDegraded := degraded[edge.Name]; isDegraded {
-			tally.Degraded.Add(edge.ID, gap)
-		}
-		totals.readTotals(view.Table, edge.ID)
-		if selector.ReadsInterface(edge) && totals.unobservedCount > 0 {
-			tally.AddMissing(edge, reasonNotObserved, totals.unobservedCount)
-			totals.counts = slices.DeleteFunc(totals.counts, func(entry summary.Entry) bool { return entry.Key.Value == unobservedMarker })
-		}
-		for _, entry := range totals.counts {
-			value := uint32(entry.Key.Value)
-			if !selector.selectsInterface(edge, value) {
+	for position, period := range append([]TotalsPeriod{{view, roster}}, periods...) {
+		view, edges := period.View, period.Roster.ListEdges(scope)
+		missing, degraded := indexGaps(view.Coverage.Missing), indexGaps(view.Coverage.Degraded)
+		for index := range edges {
+			edge := &edges[index]
+			if period.Roster.IsAmbiguous(scope, edge.ID) || position > 0 && !roster.IsAmbiguous(scope, edge.ID) {
 				continue
 			}
-			totals.scopes.Packets.Total += entry.Packets.Value
-			totals.scopes.Bytes.Total += entry.Bytes.Value
-			if group, isFound := findGroup(edge, value); isFound {
-				builder.AddEntry(group, summary.Entry{Counts: entry.Counts}, traffic.Tuple{})
+			epochCount, earlierMissingCount := period.Roster.CountEpochs(scope, edge.ID), tally.Missing[edge.ID].EpochCount
+			if position > 0 {
+				readCounts[edge.ID] += epochCount
+				tally.Covered.Add(uint32(edge.ID))
+			}
+			if gap, isMissing := missing[edge.Name]; isMissing && !view.Coverage.Covered.Contains(uint32(edge.ID)) {
+				tally.Covered.Add(uint32(edge.ID)) // Prove then takes the gap as it is.
+				gap.EpochCount = max(gap.EpochCount, 1)
+				tally.Missing.Add(edge.ID, gap.LimitEpochs(epochCount))
+			}
+			if gap, isDegraded := degraded[edge.Name]; isDegraded {
+				tally.Degraded.Add(edge.ID, gap)
+			}
+			totals.readTotals(view.Table, edge.ID)
+			if selector.ReadsInterface(edge) && totals.unobservedCount > 0 {
+				tally.AddMissing(edge, reasonNotObserved, totals.unobservedCount)
+				totals.counts = slices.DeleteFunc(totals.counts, func(entry summary.Entry) bool { return entry.Key.Value == unobservedMarker })
+			}
+			for _, entry := range totals.counts {
+				value := uint32(entry.Key.Value)
+				if !selector.selectsInterface(edge, value) {
+					continue
+				}
+				totals.scopes.Packets.Total += entry.Packets.Value
+				totals.scopes.Bytes.Total += entry.Bytes.Value
+				if group, isFound := findGroup(edge, value); isFound {
+					builder.AddEntry(group, summary.Entry{Counts: entry.Counts}, traffic.Tuple{})
+				}
+			}
+			builder.AddScopes(edge, totals.scopes)
+			packets, bytes := totals.scopes.Packets.Total, totals.scopes.Bytes.Total
+			tally.CoveredVolume[coverage.PacketsIndex] += packets
+			tally.CoveredVolume[coverage.BytesIndex] += bytes
+			tally.LostVolume[coverage.PacketsIndex] += totals.scopes.Packets.Loss.Value
+			tally.LostVolume[coverage.BytesIndex] += totals.scopes.Bytes.Loss.Value
+			// The mean of an edge's counted epochs stands for its others.
+			missingCount := tally.Missing[edge.ID].EpochCount - earlierMissingCount
+			if countedCount := epochCount - missingCount; countedCount > 0 && (missingCount > 0 || position > 0) {
+				tally.Loads[edge.ID] = tally.Loads[edge.ID].Add(coverage.Load{{Sum: packets, EpochCount: countedCount}, {Sum: bytes, EpochCount: countedCount}})
 			}
 		}
-		builder.AddScopes(edge, totals.scopes)
-		packets, bytes := totals.scopes.Packets.Total, totals.scopes.Bytes.Total
-		tally.CoveredVolume[coverage.PacketsIndex] += packets
-		tally.CoveredVolume[coverage.BytesIndex] += bytes
-		tally.LostVolume[coverage.PacketsIndex] += totals.scopes.Packets.Loss.Value
-		tally.LostVolume[coverage.BytesIndex] += totals.scopes.Bytes.Loss.Value
-		// The mean of an edge's counted epochs stands for its others.
-		if gap, isMissing := tally.Missing[edge.ID]; isMissing && gap.EpochCount < epochCount {
-			tally.Loads[edge.ID] = coverage.Load{{Sum: packets, EpochCount: epochCount - gap.EpochCount}, {Sum: bytes, EpochCount: epochCount - gap.EpochCount}}
+	}
+	for index := range expected.Edges {
+		if edge := &expected.Edges[index]; roster.IsAmbiguous(scope, edge.ID) && expected.CountEpochs(edge.ID) > readCounts[edge.ID] {
+			tally.AddMissing(edge, traffic.ReasonNotRecorded, expected.CountEpochs(edge.ID)-readCounts[edge.ID])
 		}
 	}
 	grouped := builder.Build()

@@ -19,6 +19,11 @@ type GroupSource interface {
 	ViewGroups(traffic.Direction, aggregate.Scope, traffic.Dimension) (*aggregate.GroupedView, error)
 }
 
+// DividedTotalsSource is a Source of a range that has the periods of aggregate.GroupTotals for its request.
+type DividedTotalsSource interface {
+	ListTotalsPeriods() []aggregate.TotalsPeriod
+}
+
 // ErrLabelsChanged indicates labels that have become finer than the source that was chosen for them.
 var ErrLabelsChanged = errortype.Errorf(ErrUnavailable, "the labels have changed during the query; repeat it")
 
@@ -56,7 +61,11 @@ func (s LocalShard) viewGroups(ctx context.Context, request *ShardRequest) (*agg
 				return nil, err
 			}
 		}
-		return aggregate.GroupTotals(view, s.Roster(), request.Scope, request.KeyGroups, !isEpoch), nil
+		var periods []aggregate.TotalsPeriod
+		if divided, isDivided := s.Source.(DividedTotalsSource); isDivided {
+			periods = divided.ListTotalsPeriods()
+		}
+		return aggregate.GroupTotals(view, s.Roster(), request.Scope, request.KeyGroups, !isEpoch, periods...), nil
 	case request.Scope.Edge != "" || request.Scope.Selector.Level() > aggregate.RegionLevel:
 		return nil, ErrLabelsChanged
 	default:

@@ -128,9 +128,13 @@ func (r *Router) readHistory(ctx context.Context, state *store.State, request *q
 	defer func() { r.replica.ReportReadError(err) }()
 	keys, selection := request.SelectStoredKeys()
 	isFleetOnly := request.Scope.Region == "" && !request.SplitByRegion && request.Subset == nil
+	var periods []aggregate.TotalsPeriod
 	if request.ReadsTotalsTable() {
 		roster := r.epochs.LoadRangeRoster(state.Catalog, r.shard, history.NewRange(request.Epoch, request.EpochCount))
 		keys, isFleetOnly = aggregate.ListTotalKeys(roster.ListEdges(request.Scope)), true
+		if periods, err = r.readMovedTotals(ctx, state, roster, request); err != nil {
+			return nil, err
+		}
 	}
 	snapshot, err := r.epochs.NewHistoryReader(state.Catalog).OpenSnapshot(ctx, history.Request{
 		Range:         history.NewRange(request.Epoch, request.EpochCount),
@@ -152,7 +156,7 @@ func (r *Router) readHistory(ctx context.Context, state *store.State, request *q
 		return nil, err
 	}
 	defer snapshot.Close()
-	if reply, err = (query.LocalShard{Source: snapshot}).Query(ctx, request); err == nil {
+	if reply, err = (query.LocalShard{Source: dividedSnapshot{snapshot, periods}}).Query(ctx, request); err == nil {
 		reply.IsRounded = snapshot.IsRounded()
 	}
 	return reply, err
