@@ -19,9 +19,23 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// amender is the edge.AmendingInput of a router.
+// amender is the edge.AmendingInput and the edge.ExporterRoster of a router.
 type amender struct {
 	spans atomic.Pointer[traffic.EpochSpans]
+	// hasNewDirectory is set until RestoreExporters.
+	hasNewDirectory atomic.Bool
+}
+
+func (a *amender) ExportExporters() ([]byte, error) {
+	if a.hasNewDirectory.Load() {
+		return nil, nil
+	}
+	return []byte("[]"), nil
+}
+
+func (a *amender) RestoreExporters([]byte) (traffic.Epoch, error) {
+	a.hasNewDirectory.Store(false)
+	return 0, nil
 }
 
 func (a *amender) ListAmendments() traffic.EpochSpans {
@@ -205,13 +219,31 @@ func (f *flowFleet) restoreBeforeAmendment(prepare func()) traffic.Epoch {
 }
 
 func TestAmendmentOutlastsARestore(t *testing.T) {
-	runFlowFleet(t, func(_ *testing.T, f *flowFleet) { f.assertAmended(f.restoreBeforeAmendment(func() {})) })
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		epoch := f.restoreBeforeAmendment(func() {})
+		f.assertAmended(epoch)
+		f.assertUnmarked(f.Admin(), epoch+1)
+	})
 }
 
-func TestKnownBugRestoreLosesTheAmendmentsOfAnEdgeThatIsGone(t *testing.T) {
-	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
-		f.assertUnmarked(f.Admin(), f.restoreBeforeAmendment(f.hosts["router"].Stop))
-	})
+func TestRestoreMarksTheLastHourOfAnEdgeUntilItRepeatsItsAmendments(t *testing.T) {
+	for name, hasNewDirectory := range map[string]bool{"same data directory": false, "new data directory": true} {
+		t.Run(name, func(t *testing.T) {
+			runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+				epoch := f.restoreBeforeAmendment(f.hosts["router"].Stop)
+				f.assertAmended(epoch)
+				f.assertAmended(epoch + 1)
+				if f.amender.hasNewDirectory.Store(hasNewDirectory); hasNewDirectory {
+					f.amender.spans.Store(nil)
+				}
+				f.hosts["router"].Start()
+				time.Sleep(time.Minute)
+				if f.assertAmended(epoch); !hasNewDirectory {
+					f.assertUnmarked(f.Admin(), epoch+1)
+				}
+			})
+		})
+	}
 }
 
 // moveRouter moves the router's region to a new shard, and returns the start of a minute from before the move.

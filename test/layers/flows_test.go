@@ -74,7 +74,7 @@ func (f *flowFleet) startRouter(name string, edge api.NewEdge, maxDelay time.Dur
 			Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("192.0.2.1"), SrcPort: 123, DstPort: 443, Packets: packetCount, Bytes: 100 * packetCount,
 		}}
 	}
-	host.Config.Amender = &f.amender
+	host.Config.Amender, host.Config.Exporters = &f.amender, &f.amender
 	host.EditTotals = func(epoch traffic.Epoch, totals *meter.Totals) {
 		isMarked := int64(epoch) == f.lateEpoch.Load()
 		totals.IsDelayExceeded, totals.IsTemplateUnconfirmed = isMarked, isMarked && f.hasUnconfirmedTemplate.Load()

@@ -32,9 +32,12 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 	if len(records) > 0 {
 		next.epoch = records[0].FirstEpoch
 	}
-	blob, err := s.config.Store.ReadBlob(fmt.Sprint("dated-exporters/", edge.ID))
+	blob, err := s.config.Store.ReadBlob(store.FormatExportersBlobName(edge.ID))
 	response := &ingestpb.SyncExportersResponse{}
 	isRead := request.Exporters == nil
+	if err == nil {
+		err = s.recordRepetition(ctx, edge.ID, isRead)
+	}
 	if err == nil && isRead {
 		next.exporters, err = s.readNewestCopy(ctx, records, blob)
 		response.Exporters = next.exporters
@@ -48,6 +51,25 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return response, nil
+}
+
+// recordRepetition records that an edge has reached this shard since its restore, and so repeats its amendments.
+// An edge with a new data directory cannot, so all the epochs that they may have concerned are amended.
+func (s *Server) recordRepetition(ctx context.Context, id traffic.EdgeID, hasNewDirectory bool) error {
+	state := s.config.Store.State()
+	if !state.AwaitsRepetition(id) {
+		return nil
+	}
+	span, generation := state.FindRestoredSpan()
+	blob, err := s.config.Store.ReadBlob(store.FormatRepetitionBlobName(id))
+	if err == nil && hasNewDirectory {
+		err = s.config.Roster.AmendEpochs(ctx, id, traffic.EpochSpans{span})
+	}
+	if err != nil {
+		return err
+	}
+	blob.Data = binary.BigEndian.AppendUint64(nil, generation)
+	return s.replaceBlob(ctx, blob)
 }
 
 // exporterCopy is the data of a blob. epoch is the first of the edge's record under which

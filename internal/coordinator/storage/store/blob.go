@@ -72,6 +72,7 @@ func (u *update) replaceBlob(payload []byte) error {
 	if blob.Version != stored.Version+1 {
 		return u.refuse(fmt.Errorf("write version %d of %q over version %d: %w", blob.Version, blob.Name, stored.Version, ErrBlobVersion))
 	}
+	u.state.amending.noteBlob(blob)
 	for part, data := range blob.Parts {
 		if key := encodeBlobKey(blob.Name + "\x00" + part); len(data) == 0 {
 			err = errors.Join(err, u.batch.Delete(key, nil))

@@ -43,6 +43,7 @@ type State struct {
 	PendingJoins []catalog.Join
 	// PendingAmendments holds the amendments that this shard has received and its catalog lacks.
 	PendingAmendments catalog.Amendments
+	amending          amendingEdges
 	// Superseded is closed when a newer State is published.
 	Superseded chan struct{}
 }
@@ -103,6 +104,7 @@ func (s *Store) Restore(db *pebble.DB) error {
 		state.restoreIndexes(db),
 		readPendingJoins(db, state),
 		readPendingAmendments(db, state),
+		state.amending.restore(db, s.shard),
 		state.restoreFences(db),
 	)
 	if err == nil {

@@ -60,6 +60,8 @@ type ModelRun struct {
 	Fault      Fault
 	Start, End time.Time // These are of the fault.
 	Datagrams  []ModelDatagram
+	// AllowedPackets is what every upper bound has beyond the loss, for the samples that chance may have omitted.
+	AllowedPackets uint64
 }
 
 // ModelEdge is one run of an edge.
@@ -175,7 +177,7 @@ func (run *ModelRun) Check(t *testing.T, startEdge func() ModelEdge) {
 		isAmended := edge.Amendments.Spans.CountEpochs(traffic.EpochSpan{First: epoch, End: epoch + 1}) > 0
 		hasBounds := actual.Missing == "" && !actual.IsTemplateUnconfirmed && !isAmended
 		isHealthy := run.Fault == FaultNone || run.Fault == FaultReordering || index >= ModelEpochCount-modelMarginEpochs/2 || index < modelMarginEpochs-2
-		if expected := trueCounts[epoch]; hasBounds && (actual.PacketCount > expected+actual.ExcessPackets || actual.PacketCount+actual.LostPackets < expected) {
+		if expected := trueCounts[epoch]; hasBounds && (actual.PacketCount > expected+actual.ExcessPackets || actual.PacketCount+actual.LostPackets+run.AllowedPackets < expected) {
 			t.Errorf("epoch %d has %d packets, an excess of %d and a loss of %d; expected bounds that hold %d", index, actual.PacketCount, actual.ExcessPackets, actual.LostPackets, expected)
 		} else if isHealthy && index >= modelMarginEpochs/2 && (!hasBounds || actual.IsDegraded()) {
 			t.Errorf("epoch %d is %s (amended: %t), expected it to be complete: %v", index, cmp.Or(actual.Missing, "degraded"), isAmended, causes[index])

@@ -96,7 +96,8 @@ func (e *exporter) isReplaced(stopped *domain, lastArrival time.Time) (isReplace
 	const stopTolerance = time.Second
 	for _, d := range e.domains {
 		if d != stopped && d.measureSilence().Start.Sub(lastArrival) > stopTolerance {
-			if !d.FirstArrival.After(lastArrival) {
+			// A domain of options keeps its number, as on IOS XE.
+			if !d.FirstArrival.After(lastArrival) && (d.IsExpected || !d.restartTime.After(lastArrival)) {
 				return false
 			}
 			isReplaced = isReplaced || d.IsExpected

@@ -143,3 +143,15 @@ func TestEpochAwaitsTheDatagramThatRevealsTheLossOfItsLast(t *testing.T) {
 		b.assertEpoch(expectedState, 200*uint64(settings.DefaultRate))
 	}
 }
+
+func TestNewDomainReplacesAnotherBesideARestartedOptionsDomain(t *testing.T) {
+	b, cards, options := newBench(t, flows), lineCards{}, stream{6: 900}
+	for _, domain := range []uint32{256, 512} {
+		cards.sendEpoch(b, domain)
+		options.send(b, 6, 300, 1, newOptions(1, newField(48, 1, 2)))
+		b.finishEpoch()
+		clear(options)
+	}
+	cards.sendEpoch(b, 512)
+	b.assertEpoch("complete", 100)
+}

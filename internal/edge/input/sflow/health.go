@@ -68,8 +68,17 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 // confirmExporters amends the gaps in the epochs before amendedEnd, and records which exporters have yet to confirm an epoch before unfinished.
 func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch) {
 	r.unfinishedEpoch = unfinished
+	var sampleCount uint64
 	for _, e := range r.exporters {
-		e.gaps.Amend(r.amendments, r.config.SilenceTimeout, amendedEnd)
+		sampleCount += e.gaps.CountUnamended(amendedEnd) * uint64(max(e.datagramSamples.Get(), 1))
+	}
+	amendments := r.amendments
+	// Every bound allows for a few samples, and a quiet agent's single datagrams would fill the edge's spans.
+	if sampleCount <= telemetry.AllowedSampleCount {
+		amendments = new(telemetry.Amendments)
+	}
+	for _, e := range r.exporters {
+		e.gaps.Amend(amendments, r.config.SilenceTimeout, amendedEnd)
 		if e.sequence.isStarted && e.checkpoint.Update(e.sequence.highest+1, e.sequenceTime, unfinished) {
 			r.isEvidenceChanged = true
 		}

@@ -274,3 +274,15 @@ func TestIdleAgentWithALongPollingIntervalKeepsTheOthersCounts(t *testing.T) {
 		t.Errorf("the epochs are %s, expected none to be missing after the second poll", letters)
 	}
 }
+
+func TestLossThatEveryBoundAllowsForAmendsNothing(t *testing.T) {
+	receiver := newTestReceiver(Config{})
+	assertEpochs(t, "gap", replayEpochs(receiver, 4, buildSeries(1, 5, 20, 10, testSample), buildSeries(4, 25, 40, 10, testSample)), "ccdc", 1000)
+	assertAmendments(t, receiver, 0, 0)
+}
+
+func TestOutageBeforeARestartHasNoBoundInItsOwnEpoch(t *testing.T) {
+	receiver := newTestReceiver(Config{})
+	replayEpochs(receiver, 3, buildSeries(1000, 0, 12, 0.125, testSample), buildSeries(1, 18, 31, 0.125, testSample))
+	assertAmendments(t, receiver, 1, 2)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 )
 
 // exportBursts adds an agent that sends a burst of samples in each interval, and a counter sample with the first in every 5 s.
@@ -46,6 +47,7 @@ func TestModelAgentIsCompleteIfHealthyAndTrueIfComplete(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/%d", fault, seed), func(t *testing.T) {
 				t.Parallel()
 				run := inputtest.NewModelRun(seed, fault)
+				run.AllowedPackets = telemetry.AllowedSampleCount * 100
 				exportBursts(run, []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 7 * time.Second}[seed%3])
 				settings := ExporterConfig{MaxPacketRate: 1e6 * float64(seed%2)}
 				config := Config{Exporters: ListAllAgents(settings)}

@@ -256,7 +256,11 @@ func (r *Receiver) addInterruption(e *exporter, s telemetry.Silence, end time.Ti
 		return
 	}
 	epoch := traffic.EpochAt(end)
-	r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, epoch)
+	amendedEnd := epoch
+	if e.device.config.MaxPacketRate == 0 {
+		amendedEnd++ // The earlier load is no bound of an outage.
+	}
+	r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, amendedEnd)
 	r.addSilenceLoss(r.findLoss(epoch), e, s, epoch, end)
 }
 

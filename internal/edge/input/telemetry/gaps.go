@@ -106,6 +106,16 @@ func (gaps Gaps) Amend(amendments *Amendments, maxDuration time.Duration, unfini
 	}
 }
 
+// CountUnamended returns the missing numbers for which Amend would amend an epoch.
+func (gaps Gaps) CountUnamended(unfinished traffic.Epoch) (missingCount uint64) {
+	for _, g := range gaps {
+		if !g.isAmended && g.StartTime.Before(unfinished.Start()) {
+			missingCount += uint64(g.MissingCount)
+		}
+	}
+	return missingCount
+}
+
 // Measure returns the numbers that may have been lost in epoch, and the time since the first of them may
 // have been sent. It forgets the gaps that no late datagram will fill.
 func (gaps *Gaps) Measure(epoch traffic.Epoch) (missingCount uint64, duration time.Duration) {
