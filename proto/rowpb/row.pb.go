@@ -23,9 +23,11 @@ const (
 
 // Plans has the weights of one epoch, indexed by direction. A direction without traffic has no base_weight.
 type Plans struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Directions    []*Plan                `protobuf:"bytes,2,rep,name=directions,proto3" json:"directions,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Directions []*Plan                `protobuf:"bytes,2,rep,name=directions,proto3" json:"directions,omitempty"`
+	// The weights were chosen without the receiver's summary of the epoch, and so without its load.
+	LacksEdge     bool `protobuf:"varint,3,opt,name=lacks_edge,json=lacksEdge,proto3" json:"lacks_edge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *Plans) GetDirections() []*Plan {
 		return x.Directions
 	}
 	return nil
+}
+
+func (x *Plans) GetLacksEdge() bool {
+	if x != nil {
+		return x.LacksEdge
+	}
+	return false
 }
 
 // Plan states how many packets a row stands for.
@@ -1321,12 +1330,14 @@ var File_rowpb_row_proto protoreflect.FileDescriptor
 
 const file_rowpb_row_proto_rawDesc = "" +
 	"\n" +
-	"\x0frowpb/row.proto\x12\x10sketchmon.row.v1\"U\n" +
+	"\x0frowpb/row.proto\x12\x10sketchmon.row.v1\"t\n" +
 	"\x05Plans\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x126\n" +
 	"\n" +
 	"directions\x18\x02 \x03(\v2\x16.sketchmon.row.v1.PlanR\n" +
-	"directions\"\xab\x02\n" +
+	"directions\x12\x1d\n" +
+	"\n" +
+	"lacks_edge\x18\x03 \x01(\bR\tlacksEdge\"\xab\x02\n" +
 	"\x04Plan\x12\x1f\n" +
 	"\vbase_weight\x18\x01 \x01(\x04R\n" +
 	"baseWeight\x12!\n" +

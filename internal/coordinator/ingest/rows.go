@@ -17,8 +17,8 @@ const maxRowsBytes = 32 << 20
 
 // Rows is the shard's service of sample rows.
 type Rows interface {
-	// GetPlans returns the newest plans, which are never modified, or nil.
-	GetPlans() *rowpb.Plans
+	// GetPlans returns the newest plans for edge, which are never modified, or nil.
+	GetPlans(edge traffic.EdgeID) *rowpb.Plans
 	Submit(context.Context, traffic.EdgeID, *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error)
 	ReadTable(*rowpb.TableRequest) (*rowpb.Table, error)
 }
@@ -68,7 +68,7 @@ func (s *Server) fetchRowTable(ctx context.Context, request *rowpb.TableRequest)
 // They so cost no message of their own. s.mutex must be held.
 func (s *session) attachRowPlans(message *ingestpb.CoordinatorMessage) {
 	if rows := s.server.config.Rows; rows != nil {
-		if plans := rows.GetPlans(); plans != s.sentRowPlans {
+		if plans := rows.GetPlans(s.edge); plans != s.sentRowPlans {
 			message.RowPlans, s.sentRowPlans = plans, plans
 		}
 	}

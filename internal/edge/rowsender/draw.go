@@ -86,21 +86,23 @@ func isSuperseded(plans *rowpb.Plans, later []*rowpb.Plans) bool {
 }
 
 // selectPlan returns the plan of direction whose epoch is nearest to epoch, or nil if there is none.
-func (s *Sender) selectPlan(epoch traffic.Epoch, direction traffic.Direction) (selected *rowpb.Plan) {
+// hasOwnLoad is set if it rests on this edge's summary of epoch. Such a plan outranks another shard's of the same epoch.
+func (s *Sender) selectPlan(epoch traffic.Epoch, direction traffic.Direction) (selected *rowpb.Plan, hasOwnLoad bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	minDistance := traffic.Epoch(math.MaxInt64)
 	for _, plans := range s.plans {
 		offset := epoch - traffic.Epoch(plans.GetEpoch())
-		if distance := max(offset, -offset); distance <= minDistance && hasPlan(plans, direction) {
-			selected, minDistance = plans.GetDirections()[direction], distance
+		isOwn := offset == 0 && !plans.GetLacksEdge()
+		if distance := max(offset, -offset); distance <= minDistance && hasPlan(plans, direction) && (isOwn || !hasOwnLoad) {
+			selected, minDistance, hasOwnLoad = plans.GetDirections()[direction], distance, isOwn
 		}
 	}
 	if selected != nil && minDistance >= maxRiseAge {
 		selected = proto.CloneOf(selected)
 		selected.RisenCustomers, selected.RisenWeights = nil, nil
 	}
-	return selected
+	return selected, hasOwnLoad
 }
 
 // isReadyToDraw reports whether the newest plans are those of epoch, and name no table that has yet to be fetched.
@@ -119,7 +121,7 @@ func (s *Sender) isReadyToDraw(epoch traffic.Epoch) bool {
 // fetchTables replaces each table that the newest plan does not name. After a failure, the earlier one serves.
 func (s *Sender) fetchTables(ctx context.Context) {
 	for direction, memory := range s.config.Memories {
-		plan := s.selectPlan(traffic.EpochAt(s.config.Now()), traffic.Direction(direction))
+		plan, _ := s.selectPlan(traffic.EpochAt(s.config.Now()), traffic.Direction(direction))
 		if memory == nil || plan.GetTableId() == 0 || plan.GetTableId() == s.tables[direction].ID {
 			continue
 		}
@@ -211,8 +213,9 @@ func (s *Sender) spoolBlock(sealed SealedEpoch, block *samplerow.Block) {
 
 func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
 	var plans [traffic.DirectionCount]*rowpb.Plan
+	var hasOwnLoad [traffic.DirectionCount]bool
 	for direction, memory := range s.config.Memories {
-		if plans[direction] = s.selectPlan(sealed.Epoch, traffic.Direction(direction)); memory != nil && plans[direction] == nil {
+		if plans[direction], hasOwnLoad[direction] = s.selectPlan(sealed.Epoch, traffic.Direction(direction)); memory != nil && plans[direction] == nil {
 			return false
 		}
 	}
@@ -226,18 +229,25 @@ func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
 			plan = proto.CloneOf(plan)
 			plan.FloorWeight = plan.GetBaseWeight()
 		}
+		var rowLimit float64
+		if !hasOwnLoad[direction] {
+			rowLimit = samplerow.LimitUnplannedRows(plan, s.plannedRowCounts[direction])
+		}
 		var block *samplerow.Block
 		memory.Read(sealed.Epoch, 1, func(epochs []*samples.Epoch) {
 			if e := epochs[0]; e != nil && e.Digest == sealed.Digest {
 				block = samplerow.Draw(samplerow.Population{
 					Epoch: sealed.Epoch, Direction: traffic.Direction(direction), Totals: e.Totals, Unobserved: e.Unobserved,
 					Probability: e.Probability, RetainedProbability: e.RetainedProbability, Samples: e.DrawSamples(e.RetainedProbability, s.random.Uint64()),
-					CustomerMapDigest: sealed.CustomerMapDigests[direction], Checksum: sealed.Checksum,
+					CustomerMapDigest: sealed.CustomerMapDigests[direction], Checksum: sealed.Checksum, RowLimit: rowLimit,
 				}, plan, table, s.random)
 			}
 		})
-		if block != nil {
-			s.spoolBlock(sealed, block)
+		if block == nil {
+			continue
+		}
+		if s.spoolBlock(sealed, block); hasOwnLoad[direction] {
+			s.plannedRowCounts[direction] = block.Rows.Len()
 		}
 	}
 	return true

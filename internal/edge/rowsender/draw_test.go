@@ -1,8 +1,16 @@
 package rowsender
 
 import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/edge/samples"
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
+	"github.com/rivermark/sketchmon/internal/stats/sketch"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/rowpb"
 )
@@ -14,7 +22,47 @@ func TestPlanOfADirectionOutlastsPlansWithoutIt(t *testing.T) {
 	for epoch := int64(2); epoch <= lastPlanEpoch; epoch++ {
 		sender.AddPlans(&rowpb.Plans{Epoch: epoch, Directions: []*rowpb.Plan{{BaseWeight: 1}, {}}})
 	}
-	if weight := sender.selectPlan(lastPlanEpoch, traffic.Egress).GetBaseWeight(); weight != egressWeight || len(sender.plans) != maxPlanCount+1 {
+	plan, _ := sender.selectPlan(lastPlanEpoch, traffic.Egress)
+	if weight := plan.GetBaseWeight(); weight != egressWeight || len(sender.plans) != maxPlanCount+1 {
 		t.Errorf("the weight for egress is %d with %d plans, expected %d with %d", weight, len(sender.plans), egressWeight, maxPlanCount+1)
+	}
+}
+
+func TestRowsKeepTheirCountUnderAPlanWithoutTheEdgesLoad(t *testing.T) {
+	const sampleCount, plannedWeight, plannedCount = 20_000, 40, 500
+	for name, test := range map[string]struct {
+		laterPlans *rowpb.Plans
+		// The second epoch has loadFactor times the samples of the first.
+		loadFactor, minCount, maxCount int
+	}{
+		"no plan, same load":            {nil, 1, 400, 600},
+		"no plan, ten times the load":   {nil, 10, 300, 750},
+		"the plan of a quieter shard":   {&rowpb.Plans{Epoch: 7, Directions: []*rowpb.Plan{{BaseWeight: 1}}, LacksEdge: true}, 1, 300, 750},
+		"a plan for ten times the load": {&rowpb.Plans{Epoch: 7, Directions: []*rowpb.Plan{{BaseWeight: plannedWeight}}}, 10, 4500, 5500},
+	} {
+		memory, err := samples.NewMemory(samples.Config{}, 1, 1)
+		testkit.RequireNoError(t, err)
+		sender := New(Config{DataDirectory: t.TempDir(), SpoolBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler), Memories: [traffic.DirectionCount]*samples.Memory{memory}})
+		sender.random = rand.New(rand.NewPCG(1, 1))
+		drawEpoch := func(epoch traffic.Epoch, count int) {
+			var writer samples.Writer
+			writer.Reset(memory, epoch, 1)
+			writer.Add(slices.Repeat([]traffic.Sample{{Count: 1, Bytes: 100}}, count))
+			writer.Flush(0)
+			measurement := sketch.Measurement{Epoch: epoch, Probability: 1, Totals: sketch.Totals{PacketCount: uint64(count)}}
+			measurement.SampledCount = uint64(count)
+			memory.Commit(measurement, 0)
+			sender.drawEpoch(SealedEpoch{Epoch: epoch})
+		}
+		sender.AddPlans(&rowpb.Plans{Epoch: 6, Directions: []*rowpb.Plan{{BaseWeight: plannedWeight}}})
+		if drawEpoch(6, sampleCount); test.laterPlans != nil {
+			sender.AddPlans(test.laterPlans)
+		}
+		drawEpoch(7, test.loadFactor*sampleCount)
+		records, _, err := sender.spool.readRecords(samplerow.FindMinute(7))
+		testkit.RequireNoError(t, errors.Join(err, sender.spool.closeFile()))
+		if actual := countRows(records[1:], traffic.Ingress); actual < test.minCount || actual > test.maxCount {
+			t.Errorf("%s: %d rows after about %d, expected %d to %d", name, actual, plannedCount, test.minCount, test.maxCount)
+		}
 	}
 }

@@ -54,9 +54,10 @@ type Sender struct {
 	planned chan struct{}
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// tables and random belong to the goroutine that draws.
-	tables [traffic.DirectionCount]samplerow.Table
-	random *rand.Rand
+	// The next three fields belong to the goroutine that draws. plannedRowCounts has the rows of the last epoch whose plan had this edge's load.
+	plannedRowCounts [traffic.DirectionCount]int
+	tables           [traffic.DirectionCount]samplerow.Table
+	random           *rand.Rand
 	// isDeferred is set if the last response has deferred a minute. It belongs to the goroutine that sends.
 	isDeferred bool
 	// markMutex is held from the removal of verifiedEpochs until they are spooled.

@@ -76,21 +76,30 @@ func (u *Uplink) waitForLookup(hadLeader bool) bool {
 	return wait.Sleep(u.ctx, time.Until(end))
 }
 
-func (u *Uplink) lookUpAddresses(address string) ([]string, error) {
+func (u *Uplink) lookUpAddresses(address string) (found []string, err error) {
 	ctx, cancel := context.WithTimeout(u.ctx, lookupTimeout)
 	defer cancel()
+	err = u.callDirectly(ctx, address, func(client ingestpb.IngestClient) error {
+		response, err := client.LookUpAddresses(u.addCredential(ctx), &ingestpb.LookUpAddressesRequest{})
+		found = response.GetCoordinatorAddresses()
+		return err
+	})
+	return found, err
+}
+
+// callDirectly runs call on a connection of its own to the coordinator at address.
+func (u *Uplink) callDirectly(ctx context.Context, address string, call func(ingestpb.IngestClient) error) error {
 	socket, err := u.config.Dial(ctx, address)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer socket.Close()
 	connection, err := u.newConnection(address, socket)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer connection.Close()
-	response, err := ingestpb.NewIngestClient(connection).LookUpAddresses(u.addCredential(ctx), &ingestpb.LookUpAddressesRequest{})
-	return response.GetCoordinatorAddresses(), err
+	return call(ingestpb.NewIngestClient(connection))
 }
 
 func (u *Uplink) applyFoundAddresses(found []string) {

@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -10,28 +11,47 @@ import (
 	"github.com/rivermark/sketchmon/proto/rowpb"
 )
 
-// newLeaderClient returns a client on the leader's connection.
-func (u *Uplink) newLeaderClient() (ingestpb.IngestClient, error) {
+// urgentRelayTimeout is how long an edge's last rows wait for a relay. Finding it cut off from the leader would take silenceTimeout.
+const urgentRelayTimeout = 2 * time.Second
+
+// newLeaderClient returns a client on the leader's connection. relayedAddress is the leader's, if that connection is through a relay.
+func (u *Uplink) newLeaderClient() (_ ingestpb.IngestClient, relayedAddress string, _ error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.leader == nil || u.leader.connection == nil {
-		return nil, errors.New("no leader is connected")
+		return nil, "", errors.New("no leader is connected")
 	}
-	return ingestpb.NewIngestClient(u.leader.connection), nil
+	if u.leader.relayed != nil {
+		relayedAddress = u.leader.address
+	}
+	return ingestpb.NewIngestClient(u.leader.connection), relayedAddress, nil
 }
 
-// SubmitRows sends sample rows to the leader, and waits until they are stored.
+// SubmitRows sends sample rows to the leader, and waits until they are stored. It sends urgent ones directly if a relay fails to.
 func (u *Uplink) SubmitRows(ctx context.Context, request *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
-	client, err := u.newLeaderClient()
+	client, relayedAddress, err := u.newLeaderClient()
 	if err != nil {
 		return nil, err
 	}
-	return client.SubmitRows(u.addCredential(ctx), request)
+	ctx = u.addCredential(ctx)
+	if relayedAddress == "" || !request.GetIsUrgent() {
+		return client.SubmitRows(ctx, request)
+	}
+	relayContext, cancel := context.WithTimeout(ctx, urgentRelayTimeout)
+	defer cancel()
+	response, err := client.SubmitRows(relayContext, request)
+	if err != nil && ctx.Err() == nil {
+		err = u.callDirectly(ctx, relayedAddress, func(client ingestpb.IngestClient) (err error) {
+			response, err = client.SubmitRows(ctx, request)
+			return err
+		})
+	}
+	return response, err
 }
 
 // FetchRowTable downloads from the leader a table that its plan of sample rows has named.
 func (u *Uplink) FetchRowTable(ctx context.Context, request *rowpb.TableRequest) (*rowpb.Table, error) {
-	client, err := u.newLeaderClient()
+	client, _, err := u.newLeaderClient()
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package samplerow
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -32,6 +33,16 @@ type Population struct {
 	// CustomerMapDigest and Checksum are as in Section.
 	CustomerMapDigest uint64
 	Checksum          uint32
+	// RowLimit, unless 0, lowers the limit on the expected rows. It is a result of LimitUnplannedRows.
+	RowLimit float64
+}
+
+// LimitUnplannedRows returns the Population.RowLimit under a plan that was not made for the edge's load. The edge keeps to
+// an equal share of the plan's rows, or to about plannedRowCount, the rows of its last epoch under a plan that was.
+func LimitUnplannedRows(plan *rowpb.Plan, plannedRowCount int) float64 {
+	// The margin keeps the noise of a steady edge from doubling its weights.
+	const margin, minRowLimit = 1.25, 64
+	return max(margin*float64(plannedRowCount), float64(plan.GetWholeSampleCount())/wholeShare, minRowLimit)
 }
 
 // drawing is one pass over a population.
@@ -78,6 +89,7 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 		risenCustomers: plan.GetRisenCustomers()[:riseCount], risenWeights: slices.Clone(plan.GetRisenWeights()[:riseCount]),
 	}
 	d.riseID, _ = ListRises(plan)
+	d.RowLimit = min(cmp.Or(d.RowLimit, maxExpectedRowCount), maxExpectedRowCount)
 	t := &d.totals
 	t[maxBaseWeight], t[maxFloorWeight], t[maxClassWeight], t[maxCustomerScale] = plan.GetBaseWeight(), plan.GetFloorWeight(), plan.GetClassWeight(), plan.GetCustomerScale()
 	scaleWeights := func(factor uint64) {
@@ -105,7 +117,7 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 	}
 	for d.isOverfull() {
 		d.riseID = 0
-		scaleWeights(max(uint64(math.Ceil(d.expectedCandidateCount/maxExpectedRowCount)), 2))
+		scaleWeights(max(uint64(math.Ceil(d.expectedCandidateCount/d.RowLimit)), 2))
 		d.drawCandidates(random)
 	}
 	block := d.buildBlock(d.selectRows(random))
@@ -115,7 +127,7 @@ func Draw(population Population, plan *rowpb.Plan, table *Table, random *rand.Ra
 }
 
 func (d *drawing) isOverfull() bool {
-	return d.expectedCandidateCount > maxExpectedRowCount || len(d.candidates) > MaxEpochRowCount
+	return d.expectedCandidateCount > d.RowLimit || len(d.candidates) > MaxEpochRowCount
 }
 
 // selectWeight returns the present weight of sample. isCounted is set if the class's rows include it.

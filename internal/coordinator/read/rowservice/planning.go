@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/rowstore"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -28,6 +30,12 @@ type planning struct {
 	// summaryBytes is the moving mean of an epoch's summaries, or 0.
 	summaryBytes float64
 	lastEpoch    traffic.Epoch
+}
+
+// epochPlans has the plans of one epoch for reportedEdges, whose summaries they rest on, and for any other edge. It is immutable.
+type epochPlans struct {
+	reportedEdges        *roaring.Bitmap
+	reported, unreported *rowpb.Plans
 }
 
 func (s *Service) runPlanner(ctx context.Context) {
@@ -94,7 +102,7 @@ func (s *Service) planEpoch(ctx context.Context, state *planning, epoch traffic.
 		s.rememberRises(plans.Directions[direction])
 		s.metrics.baseWeights.WithLabelValues(direction.String()).Set(float64(plans.Directions[direction].GetBaseWeight()))
 	}
-	s.plans.Store(plans)
+	s.plans.Store(&epochPlans{stored.Epoch(epoch).Stored, plans, &rowpb.Plans{Epoch: plans.Epoch, Directions: plans.Directions, LacksEdge: true}})
 	return nil
 }
 

@@ -45,7 +45,7 @@ type Service struct {
 	// hintMutex is held during each write of the hints.
 	hintMutex wait.Mutex
 	// plans is nil unless this coordinator leads.
-	plans atomic.Pointer[rowpb.Plans]
+	plans atomic.Pointer[epochPlans]
 	// servedTables has the last table that an edge has fetched, by direction. An ID identifies its levels, so none is ever stale.
 	servedTables [traffic.DirectionCount]atomic.Pointer[rowpb.Table]
 
@@ -119,8 +119,17 @@ func (s *Service) Run(ctx context.Context) {
 	s.runWriter(ctx)
 }
 
-// GetPlans returns the newest plans, or nil. The caller must not modify them.
-func (s *Service) GetPlans() *rowpb.Plans { return s.plans.Load() }
+// GetPlans returns the newest plans for edge, or nil. The caller must not modify them.
+func (s *Service) GetPlans(edge traffic.EdgeID) *rowpb.Plans {
+	switch plans := s.plans.Load(); {
+	case plans == nil:
+		return nil
+	case plans.reportedEdges.Contains(uint32(edge)):
+		return plans.reported
+	default:
+		return plans.unreported
+	}
+}
 
 // ReadTable returns a table that a plan has named. The caller must not modify it.
 func (s *Service) ReadTable(request *rowpb.TableRequest) (*rowpb.Table, error) {

@@ -2,12 +2,14 @@ package ebpf
 
 import (
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -22,6 +24,7 @@ type Capture struct {
 	*environment
 	direction   traffic.Direction
 	meter       *meter.Meter
+	samples     *samples.Memory
 	attachments []*attachment
 	// epochs is indexed like kernelSettings.Schedules.
 	epochs      [openEpochCount]epochState
@@ -55,6 +58,8 @@ type epochState struct {
 	Excess volume
 	// EarlierPart holds the samples that earlier processes recorded, or is nil.
 	EarlierPart *meter.Measurement
+	// EarlierSamples has those samples for pulls and sample rows, or is nil. A build that lacks it still resumes the epoch.
+	EarlierSamples *samples.Part `handover:"-"`
 }
 
 // open attaches a program to each interface, or takes over those in c.pins.
@@ -198,6 +203,7 @@ func (c *Capture) collectSamples(state *epochState) meter.Measurement {
 	measurement := c.meter.Collect(state.Epoch)
 	if state.EarlierPart != nil {
 		measurement.AddEarlierPart(*state.EarlierPart)
+		c.samples.ImportPart(state.Epoch, state.EarlierSamples, rand.Uint64())
 	}
 	return measurement
 }

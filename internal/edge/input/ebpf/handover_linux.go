@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -118,7 +119,7 @@ func (c *Capture) storeHandover() error {
 		if epoch.IsOpen {
 			// An epoch without samples may still change its rate and schema.
 			if part := c.collectSamples(&epoch); part.SampledCount > 0 || part.Missing != "" {
-				epoch.EarlierPart = &part
+				epoch.EarlierPart, epoch.EarlierSamples = &part, c.samples.ExportPart(epoch.Epoch, rand.Uint64())
 			}
 		}
 		state.Epochs[i] = epoch
@@ -243,7 +244,7 @@ func (c *Capture) resume(selectSettings func(traffic.Epoch, traffic.Direction) m
 	for _, state := range c.epochs {
 		if state.IsOpen {
 			settings := selectSettings(state.Epoch, c.direction)
-			settings.Probability = state.Probability
+			settings.Probability, c.samples = state.Probability, settings.Samples
 			c.meter.Schedule(settings)
 		}
 	}

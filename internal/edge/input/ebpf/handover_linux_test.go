@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -204,5 +205,46 @@ func TestRefusesUnusablePinDirectory(t *testing.T) {
 		if _, err := Open(Config{Interface: receiverName, PinDirectory: directory}, slog.Default(), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Open returned %v, expected %q", err, expected)
 		}
+	}
+}
+
+func TestRestartsKeepTheSamplesOfTheirEpoch(t *testing.T) {
+	f := newFixture(t, Config{Interface: receiverName, PinDirectory: inputtest.MountBPFFileSystem(t)})
+	var memory *samples.Memory
+	replaceMemory := func() {
+		var err error
+		memory, err = samples.NewMemory(samples.Config{}, 1, 1)
+		testkit.RequireNoError(t, err)
+	}
+	selectSettings := func(epoch traffic.Epoch, _ traffic.Direction) meter.Settings {
+		settings := inputtest.NewSettings(epoch, 1)
+		settings.Samples = memory
+		return settings
+	}
+	replaceMemory()
+	f.Schedule(selectSettings(testEpoch, traffic.Ingress))
+	f.Schedule(selectSettings(testEpoch+1, traffic.Ingress))
+	f.setClock(testEpoch.Start())
+	for range 2 {
+		sendPlainFrames(t, senderName, 100)()
+		f.stop(t, "")
+		sendPlainFrames(t, senderName, 20)()
+		replaceMemory()
+		f.open(t, f.config)
+		f.Resume(selectSettings)
+	}
+	f.setClock(testEpoch.End())
+	memory.Commit(f.Collect(testEpoch), 1)
+	sampleCount := 0
+	memory.Read(testEpoch, 1, func(epochs []*samples.Epoch) {
+		if epochs[0] == nil {
+			t.Fatal("the epoch has no retained samples")
+		}
+		for range epochs[0].DrawSamples(1, 1) {
+			sampleCount++
+		}
+	})
+	if sampleCount != 240 {
+		t.Errorf("the epoch has %d retained samples, expected 240", sampleCount)
 	}
 }

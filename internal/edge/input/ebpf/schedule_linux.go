@@ -37,6 +37,7 @@ func (p *program) replaceProbability(epoch traffic.Epoch, probability float64) (
 
 // Schedule implements meter.Input.
 func (c *Capture) Schedule(settings meter.Settings) {
+	c.samples = settings.Samples
 	state := &c.epochs[computeEpochIndex(settings.Epoch)]
 	if !state.IsOpen || state.Epoch != settings.Epoch {
 		c.openEpoch(state, settings)
