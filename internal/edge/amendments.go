@@ -66,6 +66,9 @@ func (e *edge) sendLastAmendments(ctx context.Context) {
 
 // applyConfiguration takes a leader's configuration. An edge receives one after every recovery, by a new stream or as IsUnconfirmed.
 func (e *edge) applyConfiguration(configuration *ingestpb.Configuration) {
+	if !e.confirmOwner(findHashSecret(configuration)) {
+		return
+	}
 	e.schemas.replace(configuration)
 	e.mayHaveLostAmendments.Store(true)
 }

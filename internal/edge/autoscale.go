@@ -87,7 +87,7 @@ func (e *edge) joinCluster(ctx context.Context, background *sync.WaitGroup) erro
 	if e.firstStart = client.FindFirstStart(e.startEpoch); client.HasFailedStart() {
 		e.recordFailedEpochs(e.firstStart)
 	}
-	_ = client.DeleteStart() // After an error, as on a read-only disk, a later join of this boot is dated early.
+	e.deleteStart()
 	e.Credential, err = client.Join(ctx)
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/uplink"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 // clockState is what the epoch loop knows about the wall clock.
@@ -98,8 +99,10 @@ func (e *edge) storeClocks() {
 
 // loadVerifiedClock takes the clock as confirmed if an earlier run of this boot did, and it has not stepped since.
 func (e *edge) loadVerifiedClock() {
-	var stored verifiedClock
-	err := configfile.Load(filepath.Join(e.DataDirectory, clockFileName), &stored)
+	stored, err := wait.StartCall(func() (stored verifiedClock, err error) {
+		err = configfile.Load(filepath.Join(e.DataDirectory, clockFileName), &stored)
+		return stored, err
+	}).WaitFor(DiskTimeout)
 	uptime, bootTime := e.readBootTime()
 	e.isClockVerified = err == nil && stored.BootID == uptime.BootID && bootTime.Sub(stored.BootTime).Abs() <= maxClockSkew
 	e.verifiedUptime, e.storedUptime, e.verifiedSlew = stored.Uptime, stored.Uptime, stored.Slew

@@ -285,8 +285,8 @@ func TestRebootMarksTheEpochsThatMayHaveDrifted(t *testing.T) {
 	}
 }
 
-// No clock links the first boot to the second, so its epochs could be any.
-func TestSecondOfflineBootLeavesTheEpochsOfTheFirstMissing(t *testing.T) {
+// No clock links the first boot to the second, and the spool has no earlier epoch, so another host may have reported these.
+func TestSecondOfflineBootOfANewHostLeavesTheEpochsOfTheFirstMissing(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.restartOffline(0)
 		f.sleepUntil(25)
@@ -299,4 +299,36 @@ func TestSecondOfflineBootLeavesTheEpochsOfTheFirstMissing(t *testing.T) {
 			t.Errorf("epoch 1 has reason %q, expected %q", actual, noSummary)
 		}
 	})
+}
+
+// The mock fails the test if an epoch is sent with two contents.
+func TestSecondOfflineBootSendsTheEpochsOfTheFirstAsUnverified(t *testing.T) {
+	for offset, expected := range map[time.Duration][]traffic.Epoch{0: {4, 5, 6}, -time.Minute: nil, 30 * time.Second: nil} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			boot := func(id string, offset time.Duration) {
+				f.stopEdge()
+				start := time.Now()
+				f.clockOffset.Store(int64(offset))
+				f.config.ReadUptime = func() join.Uptime { return join.Uptime{BootID: id, Elapsed: time.Since(start)} }
+				f.startEdge()
+			}
+			f.announceClockMark(true)
+			f.sleepUntil(34)
+			f.setAllSilent(true)
+			boot("first", offset)
+			f.sleepUntil(74)
+			boot("second", 0)
+			f.setAllSilent(false)
+			f.sleepUntil(150)
+			var actual []traffic.Epoch
+			for epoch := traffic.Epoch(-5); epoch < 14; epoch++ {
+				if f.findHeader(epoch).IsClockUnverified {
+					actual = append(actual, epoch)
+				}
+			}
+			if f.expectReasons(started, covered, covered); !slices.Equal(actual, expected) {
+				t.Errorf("with an offset of %s, the epochs %v are unverified, expected %v", offset, actual, expected)
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -36,6 +37,8 @@ type CustomerCache struct {
 	maps  map[string]weak.Pointer[customer.Map] // by file name
 	// unsaved holds the downloads that saveFiles has yet to write, by file name.
 	unsaved map[string][]byte
+	// reads holds the reads of files that have timed out, by file name.
+	reads map[string]*wait.Call[[]byte]
 	// newestName is the file name of the last map that load has decoded, or empty.
 	newestName string
 
@@ -46,7 +49,9 @@ type CustomerCache struct {
 
 // NewCustomerCache returns a cache whose files are in directory, which must exist.
 func NewCustomerCache(directory string) *CustomerCache {
-	return &CustomerCache{directory: directory, maps: map[string]weak.Pointer[customer.Map]{}, unsaved: map[string][]byte{}, writeFile: configfile.WriteFile}
+	return &CustomerCache{
+		directory: directory, maps: map[string]weak.Pointer[customer.Map]{}, unsaved: map[string][]byte{}, reads: map[string]*wait.Call[[]byte]{}, writeFile: configfile.WriteFile,
+	}
 }
 
 // load returns the map with digest from memory, from fetch, or else from disk.
@@ -72,7 +77,7 @@ func (c *CustomerCache) load(digest uint64, fetch mapFetcher) (*customer.Map, er
 	if fetchError == nil {
 		maps.DeleteFunc(c.unsaved, func(name string, _ []byte) bool { return c.maps[name].Value() == nil })
 		c.unsaved[name] = encoded
-	} else if customers, _ = decode(os.ReadFile(filepath.Join(c.directory, name))); customers == nil {
+	} else if customers, _ = decode(c.readStored(name)); customers == nil {
 		return nil, fetchError
 	}
 	c.maps[name], c.newestName = weak.Make(customers), name
@@ -84,18 +89,23 @@ func (c *CustomerCache) readBase() []byte {
 	if encoded := c.unsaved[c.newestName]; encoded != nil || c.newestName == "" {
 		return encoded
 	}
-	path, result := filepath.Join(c.directory, c.newestName), make(chan []byte, 1)
-	go func() {
-		encoded, _ := os.ReadFile(path) // A damaged base has a digest that no coordinator knows.
-		result <- encoded
-	}()
-	select {
-	case encoded := <-result:
-		return encoded
-	case <-time.After(baseReadTimeout):
+	encoded, err := readFileWithin(filepath.Join(c.directory, c.newestName), baseReadTimeout) // A damaged base has a digest that no coordinator knows.
+	if errors.Is(err, wait.ErrTimeout) {
 		c.newestName = "" // No retry adds a further read to one that hangs.
-		return nil
 	}
+	return encoded
+}
+
+// readStored returns the file name within DiskTimeout. A later call waits for the same read. c.mutex must be held.
+func (c *CustomerCache) readStored(name string) ([]byte, error) {
+	if c.reads[name] == nil {
+		c.reads[name] = wait.StartCall(func() ([]byte, error) { return os.ReadFile(filepath.Join(c.directory, name)) })
+	}
+	encoded, err := c.reads[name].WaitFor(DiskTimeout)
+	if !errors.Is(err, wait.ErrTimeout) {
+		delete(c.reads, name)
+	}
+	return encoded, err
 }
 
 // saveFiles writes the maps that load has fetched, in place of the files of those that no edge uses.

@@ -7,7 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -17,46 +17,54 @@ import (
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
-// A pipe stands for a file on a disk that hangs: the stored configuration, or the request of a join.
-func TestKnownBugStartWaitsForADiskThatHangs(t *testing.T) {
-	for _, fileName := range []string{"configuration", "join.yaml"} {
+// A pipe without a writer stands for a file on a disk that hangs. The test takes real time, since a system call stops the virtual clock.
+func TestEdgeStartsAndStopsWhileItsDiskHangs(t *testing.T) {
+	for _, fileName := range []string{"lock", "configuration", "plans", "clock", "owner", "retained-1", "rows/plan-ingress"} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
 			authority, err := pki.NewAuthority()
 			testkit.RequireNoError(t, err)
-			var hasDialed atomic.Bool
+			dials, ready := make(chan struct{}, 1), make(chan struct{})
+			input := scheduledInput{meter.New(1514), sync.OnceFunc(func() { close(ready) })}
 			config := edge.Config{
 				Credential:    credential.Credential{EdgeID: 7, Token: "token", Coordinators: []string{"a:1"}, Authority: string(authority.Certificate)},
 				DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 				Dial: func(context.Context, string) (net.Conn, error) {
-					hasDialed.Store(true)
+					wait.SendSignal(dials)
 					return nil, errors.New("unreachable")
 				},
 			}
-			if fileName == "join.yaml" {
-				config.Join = &edge.JoinConfig{TokenFile: filepath.Join(t.TempDir(), "token.yaml")}
-				token := credential.JoinToken{Token: "join", Coordinators: config.Credential.Coordinators, Authority: config.Credential.Authority}
-				testkit.RequireNoError(t, token.Save(config.Join.TokenFile))
-			}
 			path := filepath.Join(config.DataDirectory, fileName)
-			testkit.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+			testkit.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), syscall.Mkfifo(path, 0o600)))
 			ctx, cancel := context.WithCancel(t.Context())
-			result := make(chan error)
-			go func() { result <- edge.Run(ctx, config, meter.New(1514)) }()
-			pipe, err := os.OpenFile(path, os.O_WRONLY, 0) // It returns once the edge reads.
-			testkit.RequireNoError(t, err)
-			time.Sleep(2 * time.Second) // That exceeds the spool's timeout. A longer wait cannot change the result.
-			if hasDialed.Load() {
-				t.Error("the edge dials while its read hangs, so the bug is gone: make this a regression test")
+			running := wait.StartCall(func() (struct{}, error) { return struct{}{}, edge.Run(ctx, config, input) })
+			const timeout = time.Minute
+			if wait.RunWithin(timeout, func() error { <-dials; <-ready; return nil }) != nil {
+				t.Error("the edge has not dialed and counted")
 			}
 			cancel()
-			testkit.RequireNoError(t, errors.Join(os.Remove(path), pipe.Close()))
-			// An empty request is an error, and an empty configuration is not.
-			if err := <-result; config.Join == nil {
-				testkit.RequireNoError(t, err)
+			if _, err := running.WaitFor(timeout); err != nil {
+				t.Errorf("Run() = %v, expected nil", err)
 			}
+
+			// The disk responds again, and the edge's last operations release the directory.
+			pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+			testkit.RequireNoError(t, err)
+			testkit.RequireNoError(t, errors.Join(os.Remove(path), pipe.Close()))
+			testkit.WaitUntil(t, func() error { return edge.Run(ctx, config, meter.New(1514)) })
 		})
 	}
+}
+
+type scheduledInput struct {
+	*meter.Meter
+	onSchedule func()
+}
+
+func (i scheduledInput) Schedule(settings meter.Settings) {
+	i.Meter.Schedule(settings)
+	i.onSchedule()
 }

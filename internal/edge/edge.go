@@ -11,13 +11,10 @@ import (
 	"log/slog"
 	"maps"
 	mathrand "math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/gofrs/flock"
 
 	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/edge/detector"
@@ -29,7 +26,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/edge/uplink"
 	"github.com/rivermark/sketchmon/internal/network"
-	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -161,6 +157,10 @@ type edge struct {
 	startEpoch  traffic.Epoch
 	startUptime time.Duration
 	clockState
+	owner ownerCheck
+	// cancelRun ends the context of Run. failure is the first argument of abortRun, or nil.
+	cancelRun context.CancelFunc
+	failure   atomic.Pointer[error]
 	// awaitsExporters is set while summaries are held for the shard's copy of Exporters.
 	awaitsExporters atomic.Bool
 	// restoration is nil unless this run has taken that copy.
@@ -174,14 +174,25 @@ type edge struct {
 // summaries stay in the spool for the next run. With a FiniteInput it returns once every
 // summary has been answered, with an error if an epoch of the input is missing or was
 // refused. An edge that leaves returns within a minute of ctx's end. The caller closes input.
+// If the disk hangs, the directory stays locked after the return, until the edge's writes have ended.
 func Run(ctx context.Context, config Config, input meter.Input) error {
 	config.applyDefaults()
-	lock, err := lockDirectory(config.DataDirectory)
-	if err != nil {
-		config.reportFailedStart(ctx, err)
+	var cleanup cleanupStack
+	defer func() {
+		if cleanup.run(cleanupTimeout) != nil {
+			config.Logger.Error("the disk does not respond; stopping without the summaries that are only in memory", "directory", config.DataDirectory)
+		}
+	}()
+	locking := startLock(config.DataDirectory)
+	cleanup.push(func() {
+		if lock, err := locking.Wait(context.Background()); err == nil {
+			_ = lock.Close() // The file has no content.
+		}
+	})
+	if err := config.waitForLock(ctx, locking); err != nil {
+		_ = wait.RunWithin(leaveTimeout, func() error { config.reportFailedStart(ctx, err); return nil })
 		return err
 	}
-	defer lock.Close()
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // Read never fails.
 	e := &edge{
@@ -197,12 +208,12 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	}
 	defer e.readyTimer.Stop()
 	e.openDetectors()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, e.cancelRun = context.WithCancel(ctx)
+	defer e.cancelRun()
 	var background sync.WaitGroup
-	defer background.Wait()
-	defer cancel()
+	cleanup.push(background.Wait)
 	if e.Join == nil {
-		_ = e.newJoinClient().DeleteStart() // An edge with a failed disk reports from memory.
+		e.deleteStart()
 	} else if err := e.joinCluster(ctx, &background); err != nil {
 		return e.abandonJoin(ctx, &background, err)
 	}
@@ -215,16 +226,20 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	if err := e.openSampleStore(); err != nil {
 		return err
 	}
-	if err := e.openDelivery(e.samples.responder.Submit); err != nil {
+	e.loadSchemas()
+	if err := e.startSpool(locking, &cleanup); err != nil {
 		return err
 	}
-	defer e.closeDelivery()
+	if err := e.startDelivery(e.samples.responder.Submit); err != nil {
+		return err
+	}
+	cleanup.push(e.stopDelivery)
 
 	// These outlast ctx while the edge leaves.
 	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
-	var workers sync.WaitGroup
-	defer workers.Wait()
 	defer stopWorkers()
+	var workers sync.WaitGroup
+	cleanup.push(workers.Wait)
 	workers.Go(func() { e.schemas.run(workerContext, e.uplink, e.Credential.Coordinators) })
 	workers.Go(func() { e.storePlans(workerContext) })
 	if e.Exporters != nil {
@@ -238,43 +253,55 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	defer close(e.clockWrites)
 	workers.Go(func() { e.samples.responder.Run(workerContext) })
 	stopRejoining := e.startRejoining(ctx)
-	defer stopRejoining()
+	cleanup.push(stopRejoining)
 	e.waitForConfiguration(ctx)
 	e.runEpochs(ctx)
+	if err := e.failure.Load(); err != nil {
+		return *err
+	}
 	if e.Amender != nil {
 		e.sendLastAmendments(workerContext)
 	}
-	if e.lastEpoch != nil {
-		// Both use the files that finishLeave writes.
-		background.Wait()
-		stopRejoining()
-		if err := e.finishLeave(ctx, *e.lastEpoch); err != nil {
+	switch {
+	case e.lastEpoch != nil:
+		leaving := wait.StartCall(func() (struct{}, error) {
+			// Both use the files that finishLeave writes.
+			background.Wait()
+			stopRejoining()
+			return struct{}{}, e.finishLeave(ctx, *e.lastEpoch)
+		})
+		cleanup.push(func() { _, _ = leaving.Wait(context.Background()) })
+		if _, err := leaving.WaitFor(maxLeaveDuration); errors.Is(err, wait.ErrTimeout) {
+			return wrapLeaveError(errors.New("the disk does not respond"))
+		} else if err != nil {
 			return err
 		}
+	case e.finiteInput == nil:
+		cleanup.push(func() { e.deliverRows(context.WithoutCancel(ctx), stopDeliveryTimeout) })
 	}
 	if e.finiteInput != nil {
 		return e.finishInput(ctx)
 	}
-	if e.lastEpoch == nil {
-		e.deliverRows(context.WithoutCancel(ctx), stopDeliveryTimeout)
-	}
 	return nil
 }
 
-// openDelivery opens the spool, and starts the uplink that delivers it.
-func (e *edge) openDelivery(onPull func(*querypb.PullRequest, func(*querypb.PullReply))) (err error) {
-	if e.spool, err = spool.Open(e.DataDirectory, e.SpoolBytes); err != nil {
-		return err
-	}
-	if err = e.claimDirectory(e.Credential); err != nil {
-		_ = e.spool.Close() // Nothing was written.
-		return err
-	}
+// abortRun makes Run return err, without a leave. Any goroutine may call it.
+func (e *edge) abortRun(err error) {
+	e.failure.CompareAndSwap(nil, &err)
+	e.cancelRun()
+}
+
+func (e *edge) loadSchemas() {
 	e.schemas = loadSchemaStore(e.DataDirectory, e.Customers, e.Logger)
+	e.owner.storedSecret = findHashSecret(e.schemas.getConfiguration())
+}
+
+// startDelivery starts the uplink that delivers the spool.
+func (e *edge) startDelivery(onPull func(*querypb.PullRequest, func(*querypb.PullReply))) (err error) {
 	e.rows = e.newRowSender()
 	e.uplink, err = uplink.Start(uplink.Config{
 		Credential:        e.Credential,
-		Spool:             e.spool,
+		Spool:             ownedSpool{e.spool, &e.owner},
 		OnPlan:            e.applyPlan,
 		OnListUpdate:      e.applyListUpdate,
 		OnConfiguration:   e.applyConfiguration,
@@ -291,39 +318,15 @@ func (e *edge) openDelivery(onPull func(*querypb.PullRequest, func(*querypb.Pull
 		Metrics:           e.Metrics.uplink,
 	})
 	if err != nil {
-		_ = e.spool.Close() // Nothing was written.
 		return err
 	}
 	e.rows.Start(e.uplink)
 	return nil
 }
 
-func (e *edge) closeDelivery() {
+func (e *edge) stopDelivery() {
 	e.rows.Stop()
 	e.uplink.Close()
-	_ = e.spool.Close() // Each summary was synced when it was added.
-}
-
-var errDirectoryInUse = errors.New("in use by another edge")
-
-func lockDirectory(directory string) (*flock.Flock, error) {
-	if directory == "" {
-		return nil, errors.New("the edge's data directory is not set")
-	}
-	lock := flock.New(filepath.Join(directory, "lock"))
-	err := configfile.CreateDirectory(directory)
-	var isLocked bool
-	if err == nil {
-		isLocked, err = lock.TryLock()
-	}
-	switch {
-	case configfile.IsDiskFailure(err): // Without the lock, a second edge is found by its conflicting summaries.
-	case err != nil:
-		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
-	case !isLocked:
-		return nil, fmt.Errorf("data directory %s is %w", directory, errDirectoryInUse)
-	}
-	return lock, nil
 }
 
 func (e *edge) applyPlan(direction traffic.Direction, encoded []byte) {

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 // writeChecksummedFile replaces the file at path with the CRC-32 of data, followed by data.
@@ -55,9 +57,18 @@ func (f *pageFile) close() {
 	}
 }
 
-// readChecksummedFile returns the data of writeChecksummedFile.
+// readFileWithin is os.ReadFile that fails with wait.ErrTimeout after timeout.
+func readFileWithin(path string, timeout time.Duration) ([]byte, error) {
+	return wait.StartCall(func() ([]byte, error) { return os.ReadFile(path) }).WaitFor(timeout)
+}
+
+// readChecksummedFile returns the data of writeChecksummedFile. It waits for at most DiskTimeout.
 func readChecksummedFile(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+	return removeChecksum(readFileWithin(path, DiskTimeout))
+}
+
+// removeChecksum takes the results of reading a file of writeChecksummedFile, and returns its data.
+func removeChecksum(data []byte, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -105,12 +105,13 @@ func (e *edge) releaseSummaries(clocks uplink.Clocks) {
 	if e.awaitsExporters.Load() {
 		return
 	}
+	earlierEpoch, hasEarlier := e.spool.FindEpochBeforeHeld()
 	e.reportSpoolError(e.spool.Release(func(epoch traffic.Epoch, payload []byte) (_ []byte, isDecided bool) {
 		held := decodeHeldSummary(payload)
 		if e.discardIfLacking(epoch, held) {
 			return nil, true
 		}
-		released, isDecided := e.decideSummary(epoch, held, clocks)
+		released, isDecided := e.decideSummary(epoch, held, clocks, hasEarlier && epoch > earlierEpoch)
 		if isDecided && bytes.Equal(released, held.summary) && !bytes.Equal(released, held.replacement) {
 			e.rows.ConfirmClock(epoch)
 		}
@@ -119,14 +120,24 @@ func (e *edge) releaseSummaries(clocks uplink.Clocks) {
 }
 
 // decideSummary returns what is sent for a held epoch, which is nil if nothing is.
-func (e *edge) decideSummary(epoch traffic.Epoch, held heldSummary, clocks uplink.Clocks) (_ []byte, isDecided bool) {
+// followsOwnEpoch is set if the spool has decided an earlier epoch, since when this host is the one that reports for the edge.
+func (e *edge) decideSummary(epoch traffic.Epoch, held heldSummary, clocks uplink.Clocks, followsOwnEpoch bool) (_ []byte, isDecided bool) {
 	uptime, bootTime := e.readBootTime()
 	wasVerified := held.verifiedUptime != 0
 	verifiedAge := epoch.End().Sub(held.bootTime) - held.verifiedUptime
 	switch {
 	case held.bootID == uptime.BootID:
 	case !wasVerified:
-		// If the disk had failed, the earlier boot may have sent the summary, with which a replacement would conflict.
+		// That clock may have been off by any time, so its summary is sent only for an epoch that no other can have. If the
+		// disk had failed, the earlier boot may have sent the summary, with which a replacement would conflict.
+		if followsOwnEpoch && !bytes.Equal(held.summary, held.replacement) {
+			if state := clocks.Judge(clocks.EstimateTime()); state != uplink.ClockRight {
+				return nil, false
+			}
+			if precedesRun(epoch, clocks, uptime.Elapsed-e.startUptime) {
+				return e.markClockUnverified(held)
+			}
+		}
 		e.recordLoss(epoch, "the host restarted before a coordinator had confirmed its clock")
 		return nil, true
 	case mayHaveDrifted(verifiedAge):

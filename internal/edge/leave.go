@@ -16,6 +16,9 @@ import (
 // leaveTimeout limits the delivery of the spool and of the leave, after the last epoch has ended.
 const leaveTimeout = 45 * time.Second
 
+// maxLeaveDuration also allows for the calls that end after leaveTimeout. Only a disk that hangs takes longer.
+const maxLeaveDuration = 2 * leaveTimeout
+
 // A refill delays a leave by at most refillTimeout, and by at most activationTimeout while no leader has stated whether one is due.
 const refillTimeout, activationTimeout = 30 * time.Second, 3 * time.Second
 
@@ -29,8 +32,8 @@ func (e *edge) shouldLeave() bool {
 // beginLeave reports whether the edge, whose context has ended, counts on until e.lastEpoch is sealed.
 func (e *edge) beginLeave() bool {
 	// A start that has failed on this edge's lock must not date a later join.
-	_ = e.newJoinClient().DeleteStart() // After an error, that join is dated early.
-	if !e.shouldLeave() {
+	e.deleteStart()
+	if e.failure.Load() != nil || !e.shouldLeave() {
 		return false
 	}
 	e.lastEpoch = new(traffic.EpochAt(e.Now()))
@@ -46,7 +49,10 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
-	for start := time.Now(); (len(e.spool.PendingEpochs()) > 0 || e.awaitsRefill(time.Since(start))) && ctx.Err() == nil; {
+	for start := time.Now(); (len(e.spool.PendingEpochs()) > 0 || e.spool.IsDetached() || e.awaitsRefill(time.Since(start))) && ctx.Err() == nil; {
+		if err := e.failure.Load(); err != nil {
+			return wrapLeaveError(*err)
+		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(pollInterval):
@@ -56,6 +62,9 @@ func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 				e.regainEnrollment(ctx, lost)
 			}
 		}
+	}
+	if e.spool.IsDetached() {
+		return wrapLeaveError(errors.New("the disk has not responded since the start"))
 	}
 	if pendingCount := len(e.spool.PendingEpochs()); pendingCount > 0 {
 		return wrapLeaveError(fmt.Errorf("%d summaries are undelivered after %s", pendingCount, leaveTimeout))
@@ -112,7 +121,7 @@ func Leave(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	e := &edge{Config: config}
+	e := &edge{Config: config, cancelRun: func() {}}
 	if e.Credential, err = e.newJoinClient().LoadCredential(); errors.Is(err, fs.ErrNotExist) {
 		return e.leaveUnjoined(ctx)
 	} else if err != nil {
@@ -127,10 +136,15 @@ func Leave(ctx context.Context, config Config) error {
 		}
 	}
 	ignorePull := func(*querypb.PullRequest, func(*querypb.PullReply)) {}
-	if err := e.openDelivery(ignorePull); err != nil {
+	e.loadSchemas()
+	if e.spool, err = e.openSpool(); err != nil {
 		return err
 	}
-	defer e.closeDelivery()
+	defer e.spool.Close()
+	if err := e.startDelivery(ignorePull); err != nil {
+		return err
+	}
+	defer e.stopDelivery()
 	e.uplink.SetAddresses(slices.Concat(e.schemas.listAddresses(), e.Credential.Coordinators))
 	return e.finishLeave(ctx, join.UnknownEpoch)
 }

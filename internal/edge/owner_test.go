@@ -1,14 +1,19 @@
 package edge_test
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 func TestPendingSummariesStartOnlyWithACredentialOfTheirCluster(t *testing.T) {
@@ -37,5 +42,36 @@ func TestPendingSummariesStartOnlyWithACredentialOfTheirCluster(t *testing.T) {
 				t.Errorf("epoch %d has the reason %q, expected the summary from before the refusal", 1+epoch, header.Missing)
 			}
 		}
+	})
+}
+
+func TestPendingSummariesWithoutAnOwnerGoOnlyToTheirCluster(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		setSecret := func(secret uint64) {
+			f.change(func() {
+				f.configuration = &ingestpb.Configuration{Schemas: []*ingestpb.Schema{{Sketch: string(traffic.SketchKeyed), Dimensions: []uint32{uint32(traffic.DstPort)}, HashSecret: secret}}}
+			})
+		}
+		setSecret(1)
+		f.sleepUntil(14)
+		f.setAllSilent(true)
+		f.sleepUntil(34)
+		f.stopEdge()
+		testkit.RequireNoError(t, os.WriteFile(filepath.Join(f.config.DataDirectory, "owner"), []byte("damaged"), 0o600))
+
+		setSecret(2)
+		f.setAllSilent(false)
+		for range 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			err := edge.Run(ctx, f.config, meter.New(1514))
+			if cancel(); err == nil || !strings.Contains(err.Error(), "2 undelivered summaries") || f.findHeader(1).Missing != traffic.ReasonNoSummary {
+				t.Errorf("another cluster gives %v and has %+v, expected a refusal and no summary", err, f.findHeader(1))
+			}
+		}
+
+		setSecret(1)
+		f.startEdge()
+		f.sleepUntil(64)
+		f.expectReasons(traffic.ReasonStartedMidEpoch, covered, covered)
 	})
 }

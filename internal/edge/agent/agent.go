@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -21,7 +22,11 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
+
+// inputCloseTimeout limits the last write of an input's state.
+const inputCloseTimeout = 10 * time.Second
 
 // Run runs an edge until ctx ends, or until a replayed capture has been delivered.
 // It controls the number of processors and the timer slack of the whole process.
@@ -94,7 +99,13 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, input.Close()) }()
+	defer func() {
+		closeErr := wait.RunWithin(inputCloseTimeout, input.Close)
+		if errors.Is(closeErr, wait.ErrTimeout) {
+			closeErr = errors.New("the disk does not respond, so the input's state is not saved")
+		}
+		err = errors.Join(err, closeErr)
+	}()
 	if capture, isCapture := input.(*ebpf.Input); isCapture {
 		edgeConfig.Handover = capture
 		edgeConfig.LoadWatcher = capture

@@ -12,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/edge/join"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 // unlimitedSpoolBytes exceeds the size of any spool.
@@ -90,9 +91,12 @@ func recordStart(config Config) {
 	if cmp.Or(client.Directory, client.RuntimeDirectory) != "" && config.Pcap.Path == "" {
 		now := time.Now()
 		// An edge that joins reports an unusable directory next.
-		if _ = client.RecordStart(traffic.EpochAt(now)); client.HasFailedStart() && client.Directory != "" {
-			_ = client.RecordFailedEpochs(client.FindFirstStart(traffic.EpochAt(now)), now)
-		}
+		_ = wait.RunWithin(edge.DiskTimeout, func() error {
+			if _ = client.RecordStart(traffic.EpochAt(now)); client.HasFailedStart() && client.Directory != "" {
+				return client.RecordFailedEpochs(client.FindFirstStart(traffic.EpochAt(now)), now)
+			}
+			return nil
+		})
 	}
 }
 

@@ -127,6 +127,12 @@ func (s *Spool) reloadFile() bool {
 	defer s.file.Close() // It may be nil.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.adoptLoaded(loaded)
+	return true
+}
+
+// adoptLoaded takes the file of loaded, and the epochs of it that s does not know. s.mutex must be held.
+func (s *Spool) adoptLoaded(loaded *Spool) {
 	isKnown := map[traffic.Epoch]bool{}
 	for _, epoch := range s.changedEpochs {
 		isKnown[epoch] = true
@@ -137,13 +143,12 @@ func (s *Spool) reloadFile() bool {
 	s.entries = append(slices.DeleteFunc(loaded.entries, func(e entry) bool { return isKnown[e.epoch] }), s.entries...)
 	for _, stored := range loaded.retained {
 		if !isKnown[stored.epoch] {
+			stored.isRefill = s.isLost != nil && s.isLost(stored.receipt)
 			s.putRetained(stored)
-			s.setReceipt(stored.epoch, stored.receipt)
 		}
 	}
-	s.file, s.fileSize, s.openErr, s.reloadCount = loaded.file, loaded.fileSize, loaded.openErr, 0
+	s.file, s.fileSize, s.openErr, s.reloadCount = loaded.file, loaded.fileSize, loaded.openErr, loaded.reloadCount
 	s.mayHaveHeld.Store(s.HasHeld() || loaded.HasHeld())
-	return true
 }
 
 // rewriteFile atomically replaces the file with one record per entry. A summary that cannot be read

@@ -30,6 +30,32 @@ type diskState struct {
 	compactionErr error
 	// hungRead is the last read that timed out, or nil.
 	hungRead *diskOperation
+	// isDetached is set from NewDetached until Attach.
+	isDetached bool
+}
+
+// NewDetached returns an empty spool that uses no file until Attach. It is for a directory in which Open has yet to return.
+func NewDetached(directory string, limitBytes int64) *Spool {
+	s := newSpool(directory, limitBytes)
+	s.isDetached = true
+	return s
+}
+
+// IsDetached reports whether the spool may lack the summaries of earlier runs, because Attach has yet to be called.
+func (s *Spool) IsDetached() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isDetached
+}
+
+// Attach gives a result of NewDetached the files and the summaries of opened, which is
+// then no longer usable, and writes its own summaries. Those stand where both have an epoch.
+func (s *Spool) Attach(opened *Spool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.adoptLoaded(opened)
+	s.segments, s.isDetached = opened.segments, false
+	return s.waitForWriter()
 }
 
 // diskOperation has its result once done is closed.
@@ -63,6 +89,9 @@ func (s *Spool) waitForOperation(operation *diskOperation) error {
 
 // waitForWriter has the queued work done, and releases s.mutex meanwhile. After a timeout, that work stays queued.
 func (s *Spool) waitForWriter() error {
+	if s.isDetached {
+		return errDiskTimeout
+	}
 	if s.nextWrite == nil {
 		s.nextWrite = &diskOperation{done: make(chan struct{})}
 	}

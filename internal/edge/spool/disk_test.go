@@ -223,3 +223,32 @@ func TestUnreadablePartDoesNotLiftTheSizeLimit(t *testing.T) {
 		testkit.RequireNoError(t, spool.Close())
 	}
 }
+
+func TestDetachedSpoolJoinsTheStoredOne(t *testing.T) {
+	directory := t.TempDir()
+	earlier := openSpool(t, directory, 1<<20)
+	for _, epoch := range []traffic.Epoch{1, 2, 3} {
+		_, err := earlier.Add(epoch, []byte("earlier"))
+		testkit.RequireNoError(t, err)
+	}
+	testkit.RequireNoError(t, errors.Join(earlier.Acknowledge(1, Receipt{}), earlier.Close()))
+	spool := NewDetached(directory, 1<<20)
+	for _, epoch := range []traffic.Epoch{3, 4} {
+		if _, err := spool.Add(epoch, []byte("later")); !errors.Is(err, ErrNotDurable) {
+			t.Fatalf("Add(%d) = %v, expected ErrNotDurable", epoch, err)
+		}
+	}
+	spool.SelectRefill(func(Receipt) bool { return true })
+	testkit.RequireNoError(t, errors.Join(spool.Compact(), spool.Attach(openSpool(t, directory, 1<<20))))
+	for range 2 {
+		for epoch, expected := range map[traffic.Epoch]string{1: "earlier", 2: "earlier", 3: "later", 4: "later"} {
+			if actual, err := spool.Read(epoch); string(actual) != expected {
+				t.Errorf("Read(%d) = %q, %v, expected %q", epoch, actual, err, expected)
+			}
+		}
+		testkit.RequireNoError(t, spool.Close())
+		spool = openSpool(t, directory, 1<<20)
+		spool.SelectRefill(func(Receipt) bool { return true })
+	}
+	testkit.RequireNoError(t, spool.Close())
+}

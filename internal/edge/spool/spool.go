@@ -65,7 +65,7 @@ func (e entry) selectKind() recordKind {
 }
 
 // Spool is safe for concurrent use. One process at a time may open its directory.
-// Only Open and Close wait for a disk that hangs.
+// Only Open and Close wait for a disk that hangs. NewDetached spares its caller the former.
 type Spool struct {
 	path       string
 	limitBytes int64
@@ -98,14 +98,19 @@ type Spool struct {
 // limitBytes; the files take at most about three times that. If the disk fails, the spool has
 // the summaries that could be read, and keeps new ones in memory.
 func Open(directory string, limitBytes int64) (*Spool, error) {
-	s := &Spool{path: filepath.Join(directory, "spool"), limitBytes: limitBytes, timeout: diskTimeout}
-	s.unwrittenRetained = map[traffic.Epoch][]byte{}
+	s := newSpool(directory, limitBytes)
 	s.loadSegments()
 	if s.openErr = s.loadFile(); s.openErr != nil && !configfile.IsDiskFailure(s.openErr) {
 		_ = s.file.Close() // It may be nil.
 		return nil, fmt.Errorf("open spool %s: %w", s.path, s.openErr)
 	}
 	return s, nil
+}
+
+func newSpool(directory string, limitBytes int64) *Spool {
+	s := &Spool{path: filepath.Join(directory, "spool"), limitBytes: limitBytes, timeout: diskTimeout}
+	s.unwrittenRetained = map[traffic.Epoch][]byte{}
+	return s
 }
 
 // Close waits for the writes, and releases the file. No other call may be in progress.
@@ -171,6 +176,16 @@ func (s *Spool) syncPayloads(epochs []traffic.Epoch) error {
 
 // HasHeld reports whether Release may have anything to do.
 func (s *Spool) HasHeld() bool { return s.mayHaveHeld.Load() }
+
+// FindEpochBeforeHeld returns the highest epoch that was sealed before the first held payload, if there is one.
+func (s *Spool) FindEpochBeforeHeld() (epoch traffic.Epoch, exists bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := 0; index < len(s.entries) && !s.entries[index].isHeld; index++ {
+		epoch, exists = max(epoch, s.entries[index].epoch), true
+	}
+	return epoch, exists
+}
 
 // Release replaces each held payload with the summary that choose returns for it. For nil, the
 // epoch is unsealed. A payload that is undecided or cannot be read now stays held. choose must not call the Spool.
