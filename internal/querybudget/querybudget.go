@@ -18,6 +18,8 @@ import (
 const (
 	// maxCredit is what an idle class may spend at once.
 	maxCredit = 200 * time.Millisecond
+	// maxRepaymentTime limits the debt that running queries add, and so the wait of the next one.
+	maxRepaymentTime = 5 * time.Second
 	// A waiting query checks its class's debt, and whether the limit still applies, within these intervals.
 	minPollInterval, maxPollInterval = time.Millisecond, 20 * time.Millisecond
 )
@@ -99,6 +101,23 @@ func Wait(ctx context.Context) error {
 	}
 	for debt := c.spend(0); debt > 0; debt = c.spend(0) {
 		if !wait.Sleep(ctx, min(max(debt, minPollInterval), maxPollInterval)) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// LimitDebt is for a query that is about to compute a further part, such as a step of a series. It returns nil once the class
+// of ctx would repay its debt within maxRepaymentTime if it had all the cores, and otherwise the error of ctx.
+func LimitDebt(ctx context.Context) error {
+	for c, hasClass := ctx.Value(classKey{}).(*class); hasClass; {
+		debt := c.spend(0)
+		if debt == 0 {
+			break
+		}
+		if coreCount, _ := c.budget.findCores(); debt.Seconds() <= coreCount*maxRepaymentTime.Seconds() {
+			break
+		} else if !wait.Sleep(ctx, maxPollInterval) {
 			return ctx.Err()
 		}
 	}

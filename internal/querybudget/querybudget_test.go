@@ -95,3 +95,26 @@ func TestConcurrentQueriesAreChargedUpToTheLimitOfTheirClass(t *testing.T) {
 		}
 	})
 }
+
+func TestLongQueryLeavesALimitedDebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := WithClass(New(limitToHalfCore).Attach(t.Context()), "series", 4)
+		seriesContext, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		var steps sync.WaitGroup
+		for range 32 {
+			steps.Go(func() {
+				for seriesContext.Err() == nil && LimitDebt(seriesContext) == nil {
+					_, stop := Measure(seriesContext)
+					time.Sleep(200 * time.Millisecond)
+					stop()
+				}
+			})
+		}
+		steps.Wait()
+		start := time.Now()
+		if err := Wait(ctx); err != nil || time.Since(start) > 2*maxRepaymentTime {
+			t.Errorf("the next query has waited for %s, %v, expected at most %s", time.Since(start), err, 2*maxRepaymentTime)
+		}
+	})
+}

@@ -35,9 +35,51 @@ func (v *GroupedView) FindTable(group string) *Table {
 	return table
 }
 
-// ViewRegions sums the views of the regions in scope, whose Selector has RegionLevel. It calls viewRegion concurrently.
-func ViewRegions(roster *Roster, scope Scope, viewRegion func(Scope) (*View, error)) (*GroupedView, error) {
+// minSkippedRegionCount is the number of regions whose views cost more than that of the fleet.
+const minSkippedRegionCount = 32
+
+// ViewRegions sums the views of the regions in scope, whose Selector has RegionLevel. It calls viewScope concurrently.
+// Unless groups is nil, the result may lack the tables of other groups, and take its scopes and coverage from the fleet's view.
+func ViewRegions(roster *Roster, scope Scope, groups []string, viewScope func(Scope) (*View, error)) (*GroupedView, error) {
 	regions := roster.selectEdges(scope).regions
+	if groups == nil || len(regions) < max(len(roster.regionNames), minSkippedRegionCount) {
+		return sumRegions(roster, scope, regions, viewScope)
+	}
+	findGroup := scope.Selector.newGroupFinder(groups)
+	named := slices.DeleteFunc(slices.Clone(regions), func(region string) bool {
+		_, isFound := findGroup(&traffic.Edge{Region: region}, traffic.None)
+		return !isFound
+	})
+	if len(regions)-len(named) >= max(len(named), minSkippedRegionCount) {
+		grouped, err := sumRegions(roster, scope, named, viewScope)
+		if err != nil {
+			return nil, err
+		}
+		fleet, err := viewScope(Scope{})
+		if err != nil {
+			return nil, err
+		}
+		// History has no valid table of a region that an edge has entered or left late, and then covers that edge only for the fleet.
+		if hasGaps(fleet.Coverage.Missing, grouped.Coverage.Missing) && hasGaps(fleet.Coverage.Degraded, grouped.Coverage.Degraded) {
+			grouped.Coverage, grouped.Revision, grouped.Scopes = fleet.Coverage, fleet.Revision, fleet.Scopes
+			return grouped, nil
+		}
+	}
+	return sumRegions(roster, scope, regions, viewScope)
+}
+
+// hasGaps reports whether all has each of some.
+func hasGaps(all, some []coverage.Gap) bool {
+	unmatched := indexGaps(some)
+	for index := 0; index < len(all) && len(unmatched) > 0; index++ {
+		if gap := &all[index]; unmatched[gap.Edge] == *gap {
+			delete(unmatched, gap.Edge)
+		}
+	}
+	return len(unmatched) == 0
+}
+
+func sumRegions(roster *Roster, scope Scope, regions []string, viewRegion func(Scope) (*View, error)) (*GroupedView, error) {
 	views, errs := make([]*View, len(regions)), make([]error, len(regions))
 	parallel.Run(len(regions), func(index int) { views[index], errs[index] = viewRegion(Scope{Region: regions[index]}) })
 	if err := cmp.Or(errs...); err != nil {

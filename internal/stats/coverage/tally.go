@@ -3,6 +3,7 @@ package coverage
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -99,6 +100,15 @@ type Tally struct {
 	CoveredVolume, LostVolume Volume
 	// ExemptCount is the number of edge-epochs that are covered without a count.
 	ExemptCount int
+	// Silent has further gaps, which only Prove reads. They ascend by ID. Their edges are expected, and not in Missing.
+	Silent []SilentGap
+}
+
+// SilentGap is all the missing epochs of an edge that has no summary in them. It takes no entry of a map.
+type SilentGap struct {
+	ID         traffic.EdgeID
+	EpochCount int
+	Load       Load
 }
 
 // NewTally returns an empty tally.
@@ -227,20 +237,46 @@ func (t *Tally) AddUnproved(expected Expected) {
 // is missing. An edge with an unknown load is taken to be as busy as the mean of the others.
 // Prove consumes t.
 func (t *Tally) Prove(expected Expected, isRange bool) Counted {
+	silentIDs := roaring.New()
+	for index := range t.Silent {
+		silentIDs.Add(uint32(t.Silent[index].ID))
+	}
+	if len(t.Silent) > 0 {
+		t.Covered = roaring.Or(t.Covered, silentIDs)
+	}
 	t.AddUnproved(expected)
-	var counted Counted
+	if len(t.Silent) > 0 {
+		t.Covered = SubtractEdges(t.Covered, silentIDs)
+	}
+	counted := Counted{Missing: slices.Grow([]Gap(nil), len(t.Missing)+len(t.Silent))}
+	addGap := func(id traffic.EdgeID, gap Gap, load Load) {
+		counted.MissingEdgeEpochCount += gap.EpochCount
+		if counted.addGap(id, gap.EpochCount, load); !isRange {
+			gap.EpochCount, gap.Reasons = 0, ""
+		}
+		counted.Missing = append(counted.Missing, gap)
+	}
+	silent, edges := t.Silent, expected.Edges
+	addSilentUpTo := func(last traffic.EdgeID) {
+		for ; len(silent) > 0 && silent[0].ID <= last; silent = silent[1:] {
+			for edges[0].ID != silent[0].ID {
+				edges = edges[1:]
+			}
+			addGap(silent[0].ID, Gap{Edge: edges[0].Name, Reason: traffic.ReasonNoSummary, EpochCount: silent[0].EpochCount}, silent[0].Load)
+		}
+	}
 	// A fixed order gives every coordinator the same rounding.
 	for _, id := range slices.Sorted(maps.Keys(t.Missing)) {
+		addSilentUpTo(id)
 		gap := t.Missing[id]
 		t.Covered.Remove(uint32(id))
-		counted.MissingEdgeEpochCount += gap.EpochCount
-		counted.addGap(id, gap.EpochCount, t.Loads[id])
+		addGap(id, gap, t.Loads[id])
 		// An edge that has just joined can be in a table, and not yet in the catalog of the query.
 		if !expected.IDs.Contains(uint32(id)) {
 			expected.EdgeEpochCount += gap.EpochCount
 		}
 	}
-	counted.Missing = t.Missing.listGaps(isRange)
+	addSilentUpTo(math.MaxUint32)
 	t.completeCounted(&counted, expected, isRange)
 	return counted
 }

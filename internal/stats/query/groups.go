@@ -69,7 +69,12 @@ func (s LocalShard) viewGroups(ctx context.Context, request *ShardRequest) (*agg
 	case request.Scope.Edge != "" || request.Scope.Selector.Level() > aggregate.RegionLevel:
 		return nil, ErrLabelsChanged
 	default:
-		return aggregate.ViewRegions(s.Roster(), request.Scope, viewScope)
+		// The fleet's table of one epoch can cost more than those of all regions.
+		groups := request.KeyGroups
+		if _, isEpoch := s.Source.(MergedEpoch); isEpoch {
+			groups = nil
+		}
+		return aggregate.ViewRegions(s.Roster(), request.Scope, groups, viewScope)
 	}
 }
 

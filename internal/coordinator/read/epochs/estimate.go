@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -235,6 +236,13 @@ func (l *lastLoads) find(id traffic.EdgeID) edgeLoad {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.byEdge[id]
+}
+
+// deleteKnown removes the edges that have a load from ids.
+func (l *lastLoads) deleteKnown(ids []traffic.EdgeID) []traffic.EdgeID {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.DeleteFunc(ids, func(id traffic.EdgeID) bool { return l.byEdge[id].isUsable() })
 }
 
 // prune deletes the edges that ended before the retained epochs, whenever the loads have doubled.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/parallel"
@@ -19,6 +21,8 @@ const (
 	// loadSearchInterval separates the searches for one edge, and loadSearchTimeout limits the wait for other shards.
 	loadSearchInterval = time.Second
 	loadSearchTimeout  = 500 * time.Millisecond
+	// searchPauseFactor lengthens the interval after a long search. That for 100,000 edges reads the store for a second.
+	searchPauseFactor = 20
 )
 
 // loadSearch limits the searches for edges of which no shard knows a load.
@@ -26,9 +30,9 @@ type loadSearch struct {
 	// semaphore has capacity 1, and is held during a search, so that the concurrent steps of a series get its result.
 	// A search waits for other shards, and a wait for a mutex would not end with its context.
 	semaphore chan struct{}
-	// searched has the edges that were searched for since startedAt.
-	searched  map[traffic.EdgeID]bool
-	startedAt time.Time
+	// searched has the edges that are not searched for again before repeatTime.
+	searched   *roaring.Bitmap
+	repeatTime time.Time
 }
 
 // EstimateUnknownLoads gives the missing edges of counted that have no load the newest one that any of their shards knows.
@@ -37,10 +41,13 @@ func (e *Estimates) EstimateUnknownLoads(ctx context.Context, counted *coverage.
 	if len(ids) == 0 {
 		return
 	}
-	if ids = slices.DeleteFunc(ids, e.hasLastLoad); len(ids) > 0 {
-		e.searchLoads(ctx, ids)
+	unknownCount := len(ids)
+	if ids = e.lastLoads.deleteKnown(ids); len(ids) > 0 {
+		e.searchLoads(ctx, slices.Clone(ids))
 	}
-	counted.EstimateUnknownLoads(e.FindLastLoad, direction)
+	if len(e.lastLoads.deleteKnown(ids)) < unknownCount {
+		counted.EstimateUnknownLoads(e.FindLastLoad, direction)
+	}
 }
 
 // ApplyRecordedLoads gives the missing edges of counted that have no load the one with which history has recorded their gap in the
@@ -69,16 +76,21 @@ func (e *Estimates) searchLoads(ctx context.Context, ids []traffic.EdgeID) {
 	case <-ctx.Done():
 		return
 	}
-	if time.Since(search.startedAt) >= loadSearchInterval {
-		search.searched = map[traffic.EdgeID]bool{}
-		defer func() { search.startedAt = time.Now() }()
+	var readDuration time.Duration
+	if !time.Now().Before(search.repeatTime) {
+		search.searched = roaring.New()
+		defer func() { search.repeatTime = time.Now().Add(max(loadSearchInterval, searchPauseFactor*readDuration)) }()
 	}
-	ids = slices.DeleteFunc(ids, func(id traffic.EdgeID) bool { return search.searched[id] })
+	ids = slices.DeleteFunc(ids, func(id traffic.EdgeID) bool { return !search.searched.CheckedAdd(uint32(id)) })
+	if len(ids) == 0 {
+		return
+	}
+	start := time.Now()
 	e.readOwnLoads(ids)
+	readDuration = time.Since(start)
 	current := e.store.State().Catalog
 	idsByShard := map[int][]traffic.EdgeID{}
 	for _, id := range ids {
-		search.searched[id] = true
 		for _, owner := range current.ListOwners(id, 0) {
 			if owner != e.shard && !e.hasLastLoad(id) {
 				idsByShard[owner] = append(idsByShard[owner], id)

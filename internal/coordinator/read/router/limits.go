@@ -40,6 +40,9 @@ func (r *Router) runQuery(ctx context.Context, l queryLimit, isLimited bool, run
 			return nil, ctx.Err()
 		}
 	}
+	if err := querybudget.LimitDebt(ctx); err != nil {
+		return nil, err
+	}
 	ctx, stop := querybudget.Measure(ctx)
 	defer stop()
 	err = r.Memory.Tables.Run(ctx, func(ctx context.Context) error {

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -85,29 +83,16 @@ func (c *commandBuffer) writeIdleRegions(p period, idle idleRegions, marker, pre
 }
 
 // scanIdleRegions visits the idle regions of p and direction in ascending order: all of them, or only name unless that is empty.
-func scanIdleRegions(db pebble.Reader, p storedRecord, direction traffic.Direction, name string, visit func(*historypb.IdleRegion)) (err error) {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: append(p.buildIdleKey(direction, entriesPart), name...), UpperBound: p.buildIdleKey(direction, partCount)})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for isValid := iterator.First(); isValid; isValid = name == "" && iterator.Next() {
-		block := &historypb.IdleBlock{}
-		value, err := iterator.ValueAndErr()
+func scanIdleRegions(db pebble.Reader, p storedRecord, direction traffic.Direction, name string, visit func(*historypb.IdleRegion)) error {
+	return scanEncodedRegions(db, p.period, direction, name, func(encoded []byte) error {
+		region := &historypb.IdleRegion{}
+		err := proto.Unmarshal(encoded, region)
 		if err == nil {
-			err = proto.Unmarshal(value, block)
+			p.repeatRegion(region)
+			visit(region)
 		}
-		if err != nil {
-			return fmt.Errorf("read the idle regions of history from epoch %d: %w", p.first, err)
-		}
-		for _, region := range block.GetRegions() {
-			if name == "" || region.GetRegion() == name {
-				p.repeatRegion(region)
-				visit(region)
-			}
-		}
-	}
-	return nil
+		return err
+	})
 }
 
 // convertIdleRegion returns the table that an idle region has in any dimension.

@@ -59,7 +59,7 @@ func (s *Snapshot) addLateTables(sum *table, id traffic.TableID, selection keySe
 	if len(periods) == 0 {
 		return sum, nil
 	}
-	tables, err := s.readPeriods(periods, id, selection, nil)
+	tables, err := s.readPeriods(periods, id, selection, nil, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -124,8 +124,11 @@ func (s *Snapshot) sumRange(direction traffic.Direction, scope aggregate.Scope, 
 		}
 		return isOutdated
 	})
-	unrecordedEdges := s.unrecordedEdges.Clone()
-	tables, err := s.readPeriods(periods, traffic.TableID{Region: scope.Region, Direction: direction, Dimension: dimension}, selection, unrecordedEdges)
+	unrecordedEdges, silent := s.unrecordedEdges.Clone(), &silentSum{useMemory: s.useMemory}
+	if scope.Region == "" {
+		silent.expected = s.roster.Expect(scope)
+	}
+	tables, err := s.readPeriods(periods, traffic.TableID{Region: scope.Region, Direction: direction, Dimension: dimension}, selection, unrecordedEdges, silent)
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +142,7 @@ func (s *Snapshot) sumRange(direction traffic.Direction, scope aggregate.Scope, 
 			return nil, err
 		}
 		tables = append(tables, convertView(view, edges, selection))
+		silent.moveBefore(&tables[len(tables)-1].coverage)
 		if err := selection.reportMemory(tables[len(tables)-1]); err != nil {
 			return nil, err
 		}
@@ -147,6 +151,11 @@ func (s *Snapshot) sumRange(direction traffic.Direction, scope aggregate.Scope, 
 	if err != nil {
 		return nil, err
 	}
+	movedEdges := unrecordedEdges
+	if len(gaps)+len(s.latePeriods) > 0 {
+		movedEdges = nil
+	}
+	sum.coverage.Silent = silent.finish(&sum.coverage, movedEdges)
 	for _, gap := range gaps {
 		gap.addTo(&sum.coverage, direction, scope)
 	}
@@ -164,8 +173,8 @@ func (s *Snapshot) sumRange(direction traffic.Direction, scope aggregate.Scope, 
 }
 
 // readPeriods returns tables whose sum is that of the periods. It sums them in batches, so that its memory does not grow with the range.
-// If they are own periods, it passes unrecordedEdges to collectUnrecorded.
-func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection keySelection, unrecordedEdges *roaring.Bitmap) (tables []*table, err error) {
+// If they are own periods, it passes unrecordedEdges to collectUnrecorded, and leaves some gaps in silent.
+func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection keySelection, unrecordedEdges *roaring.Bitmap, silent *silentSum) (tables []*table, err error) {
 	scope := aggregate.Scope{Region: id.Region}
 	permanent := s.listPermanentEdges(scope)
 	for remaining, batchCount := periods, firstBatchPeriodCount; len(remaining) > 0; {
@@ -193,12 +202,20 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 			if p := remaining[index]; p.isLate() {
 				s.amendments[p].applyToLate(t.lateEpochCounts, id.Direction)
 			} else {
-				if t, err = completeTable(s.db, s.records[p], id, t); err != nil {
+				isSilent := false
+				if id.Region == "" {
+					isSilent, err = s.addIdleRegions(silent, t, p, id.Direction, permanent)
+				}
+				if err == nil && !isSilent {
+					if t, err = completeTable(s.db, s.records[p], id, t); err == nil {
+						s.provePeriod(t, p, scope, permanent)
+						s.collectUnrecorded(unrecordedEdges, &t.coverage, p)
+					}
+				}
+				if batch[index] = t; err != nil {
 					return nil, err
 				}
-				batch[index] = t
-				s.provePeriod(t, p, scope, permanent)
-				s.collectUnrecorded(unrecordedEdges, &t.coverage, p)
+				silent.moveBefore(&t.coverage)
 			}
 			if err := selection.reportMemory(t); err != nil {
 				return nil, err

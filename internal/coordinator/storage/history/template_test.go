@@ -24,12 +24,14 @@ type stoppedFixture struct {
 	*lateFixture
 	outage    Range
 	delivered []traffic.Epoch
+	// senders have the summaries of the other epochs.
+	senders []uint32
 	// loadCount counts the epochs that the writer has loaded.
 	loadCount int
 }
 
 func newStoppedFixture(t *testing.T, edges []traffic.Edge, outageEpochCount traffic.Epoch, hasTemplates bool) *stoppedFixture {
-	f := &stoppedFixture{lateFixture: newLateFixture(t), outage: Range{firstEpoch + 3, firstEpoch + 2 + outageEpochCount}}
+	f := &stoppedFixture{lateFixture: newLateFixture(t), senders: []uint32{1, 2}, outage: Range{firstEpoch + 3, firstEpoch + 2 + outageEpochCount}}
 	f.roster = aggregate.NewRoster(edges)
 	f.queriedRoster, f.progress.BillingZone = f.roster, time.UTC
 	if f.setBudget(math.MaxInt64/2, math.MaxInt64/2); hasTemplates {
@@ -58,7 +60,7 @@ func (f *stoppedFixture) recordUntil(last, cutoff traffic.Epoch) (jobCount int) 
 	f.progress.Last, f.progress.Cutoff, f.progress.Feed = last, cutoff, f.lateEntries
 	for epoch := max(firstEpoch, cutoff); epoch <= last; epoch++ {
 		if f.hasSummaries(epoch) {
-			f.progress.Feed = f.progress.Feed.Put(feed.Entry{Epoch: epoch, Stored: roaring.BitmapOf(1, 2), Conflicts: roaring.New()})
+			f.progress.Feed = f.progress.Feed.Put(feed.Entry{Epoch: epoch, Stored: roaring.BitmapOf(f.senders...), Conflicts: roaring.New()})
 		}
 	}
 	for idleCount := 0; idleCount < 2; jobCount++ {
@@ -71,10 +73,7 @@ func (f *stoppedFixture) recordUntil(last, cutoff traffic.Epoch) (jobCount int) 
 
 // The retention cutoff stays before an outage, since it follows the monotonic clock and the stored epochs.
 func TestCostOfAnOutageDoesNotGrowWithItsEdgesTimesItsEpochs(t *testing.T) {
-	edges := slices.Clone(testRoster.ListEdges(aggregate.Scope{}))
-	for id := traffic.EdgeID(3); id <= 1000; id++ {
-		edges = append(edges, traffic.Edge{ID: id, Name: fmt.Sprint("edge-", id), Region: fmt.Sprint("region-", id%50)})
-	}
+	edges := listFleet(1000)
 	const epochCount = 3 * traffic.EpochsPerDay
 	f := newStoppedFixture(t, edges, epochCount, true)
 	const liveEpochCount, maxEpochBytes = 100, 100
