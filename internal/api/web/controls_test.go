@@ -109,3 +109,44 @@ func TestNoiseRowsAreLegible(t *testing.T) {
 		return Math.max(a / b, b / a) >= 4.5;
 	})`)
 }
+
+func TestRangeThatEndsLaterEndsNow(t *testing.T) {
+	p := openPage(t, anonymous, "/?view=top")
+	p.ExpectText("#clock", "Epoch 5,")
+	p.Do(chromedp.SendKeys(chromedp.CSS("input[name=start]"), "0:00:20"), chromedp.SendKeys(chromedp.CSS("input[name=end]"), "2:00\r"))
+	p.Expect(`location.search.includes("epoch=5&window=40s")`)
+	p.Expect(`(import("./time.js").then((module) => window.time = module), window.time)`)
+	const now = `Date.parse("2027-01-10T16:55Z") / 1000`
+	for _, test := range [][3]string{
+		{"16:45", "18:00", "10T18:00"}, {"23:50", "00:10", "10T00:10"}, {"18:00", "16:45", "10T16:45"}, {"16:50", "16:45", "10T16:45"},
+		{"90m", "18:00", "10T18:00"}, {"7d", "16:00", "10T16:00"}, {"2027-01-08 14:00", "15:00", "08T15:00"},
+	} {
+		if actual := webtest.Evaluate[string](p.Tab, fmt.Sprintf(`time.toTimestamp(time.parseEndTime(%q, %q, %s)).slice(8, 16)`, test[1], test[0], now)); actual != test[2] {
+			t.Errorf("%s until %s ends at %s, expected %s", test[0], test[1], actual, test[2])
+		}
+	}
+	p.Expect(`time.buildSpanUrl({start: 0, end: 81900}).includes("window=22h45m")`)
+}
+
+func TestFilterListsMayHaveSpacesAndARefusedFilterCanBeRemoved(t *testing.T) {
+	p := openPage(t, anonymous, "/?view=top")
+	p.Do(chromedp.SendKeys(chromedp.CSS("input[name=filter_value]"), "fra , ams\r"))
+	p.Expect(`new URLSearchParams(location.search).get("region") === "fra,ams"`)
+	p.Open("?dimension=dst_port&label=continent%3Da+b")
+	p.ClickLink("Remove the filters")
+	p.ExpectText("td a", "443")
+}
+
+func TestChangesRollUpPrefixesAndSearchNamesTheLongest(t *testing.T) {
+	p := openPage(t, anonymous, "/?view=changes", floodRow)
+	p.SelectOption("prefix_length", "16")
+	p.ExpectText("td a", "203.0.0.0/16")
+	p.Do(chromedp.SendKeys(chromedp.CSS("#search input"), "192.0.2.16/28"))
+	p.ExpectText(".suggestions", "longest prefixes are /24")
+}
+
+func TestPhoneShowsTheCoverageOfRegions(t *testing.T) {
+	p := openPage(t, anonymous, "/?view=fleet")
+	p.Do(chromedp.EmulateViewport(360, 700))
+	p.Expect(webtest.FindElement("[data-key=Regions] td", "2 of 2") + `?.getBoundingClientRect().right < innerWidth`)
+}

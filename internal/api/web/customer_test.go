@@ -2,6 +2,8 @@ package web_test
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -27,4 +29,49 @@ func TestCustomerTokenOpensThePageOfItsCustomer(t *testing.T) {
 	p.Expect(`!/2001:db8|fra|img src/.test(document.querySelector("main").innerText)`)
 	p.SelectOption("measure", "packets")
 	p.ExpectText("td", "packets/s")
+}
+
+// revocableAccess is acmeAccess until isRevoked is set. It does not answer while paused is locked.
+type revocableAccess struct {
+	acmeAccess
+	paused    sync.Mutex
+	isRevoked atomic.Bool
+}
+
+func (a *revocableAccess) FindToken(ctx context.Context, hash []byte) (api.Token, bool, error) {
+	a.paused.Lock()
+	defer a.paused.Unlock()
+	token, _, err := a.acmeAccess.FindToken(ctx, hash)
+	return token, !a.isRevoked.Load(), err
+}
+
+func TestCustomerPageMarksOldFiguresWhileTheCoordinatorIsPaused(t *testing.T) {
+	access := new(revocableAccess)
+	p := openPage(t, apiserver.Options{ReadToken: "read", Access: access}, "/customer.html#token=portal")
+	p.ExpectText("td", "bit/s")
+	p.ExpectText("#clock", "Now: 5")
+	func() {
+		access.paused.Lock()
+		defer access.paused.Unlock()
+		p.ExpectText("#error .banner.bad", "out of date")
+		p.Expect(`document.querySelector("#content.stale")`)
+		p.SelectOption("measure", "packets")
+		p.Expect(`!document.querySelector("#content td")`)
+	}()
+	p.ExpectText("td", "packets/s")
+	p.Expect(`!document.querySelector(".stale, .banner.bad")`)
+}
+
+func TestCustomerPageKeepsItsSelectionAndEndsWithItsToken(t *testing.T) {
+	access := new(revocableAccess)
+	p := openPage(t, apiserver.Options{ReadToken: "read", Access: access}, "/customer.html#token=portal")
+	p.SelectOption("measure", "packets")
+	p.Do(chromedp.Reload())
+	p.ExpectText("td", "packets/s")
+	p.ExpectText(".u-legend", "00:00:55")
+	p.DragOverChart(0.5, 0.5)
+	p.Expect(`!location.search.includes("epoch")`)
+	access.isRevoked.Store(true)
+	p.ExpectText("#error", "token was refused")
+	p.Expect(`!document.querySelector("#content > *")`)
 }

@@ -139,3 +139,18 @@ func TestPageAsksForTheToken(t *testing.T) {
 	p.ExpectText("#clock", "Live")
 	p.Expect(`!location.href.includes("read")`)
 }
+
+func TestTokenInCurlyQuotesIsRefused(t *testing.T) {
+	p := openPage(t, apiserver.Options{ReadToken: "read"}, "/#token=%E2%80%9Cread%E2%80%9D")
+	p.ExpectText("#error", "token was refused")
+	p.Do(chromedp.SendKeys(chromedp.CSS("input[name=token]"), "read\r"))
+	p.ExpectText("#clock", "Live")
+}
+
+func TestCauseOfAnOutageStaysOpen(t *testing.T) {
+	p := openPage(t, anonymous, "/?view=top")
+	p.backend.SetCondition(apitest.Condition{Err: query.ErrNoQuorum})
+	p.Expect(`document.querySelector("#error details")?.toggleAttribute("open", true)`)
+	p.backend.SetCondition(apitest.Condition{Err: query.ErrUnavailable})
+	p.Expect(`document.querySelector("#error details[open]")?.textContent.includes("no quorum") === false`)
+}

@@ -13,6 +13,7 @@ import {
   createPanel,
   createParagraph,
   createTable,
+  protectAddress,
 } from "./dom.js";
 import {
   convertToRate,
@@ -78,12 +79,19 @@ export function formatThresholds(rule) {
 }
 
 /** @param {Schemas["AlertRule"] | Schemas["Alert"]} rule */
-export function formatScope({ layer, edge, region, direction, labels, filters = {} }) {
+function formatScope({ layer, edge, region, direction, labels, filters = {} }) {
   const conditions = Object.entries(filters).map(([field, value]) => `${field}=${value}`);
   if (layer) conditions.unshift(`layer ${layer}`);
   if (labels?.match_labels) conditions.unshift(labels.match_labels);
   return [edge ?? region ?? "fleet", ...(direction === "egress" ? [direction] : []), ...conditions].join(", ");
 }
+
+/** @type {Column<Schemas["Alert"]>} */
+export const RULE_COLUMN = [
+  "Rule and scope",
+  "name",
+  (alert) => createBlock("lines", alert.rule, createMuted(formatScope(alert))),
+];
 
 /** @param {Schemas["AlertRule"]} rule */
 function formatCondition(rule) {
@@ -102,7 +110,7 @@ export function isFiringAt({ route, epoch }, { since, resolved_at }) {
 }
 
 /** Reports whether alert has a rate that no count of the shown epoch gives. @param {Schemas["Alert"]} alert */
-function hasOwnRate({ noticed_at, loss_edges, window_end }) {
+export function hasOwnRate({ noticed_at, loss_edges, window_end }) {
   return Boolean(noticed_at || loss_edges || window_end);
 }
 
@@ -154,7 +162,7 @@ function createHistoryPanel(firings) {
     createTable(firings, [
       ["Since (UTC)", "", (alert) => createAlertLink(alert, "alerts", formatTime(alert.since))],
       ["Rule", "name", ({ rule }) => rule],
-      ["Key", "name", (alert) => createBlock("", alert.key, " ", createLossBadge(alert))],
+      ["Key", "name", (alert) => createBlock("", ...protectAddress(alert.key), " ", createLossBadge(alert))],
       ["Fired at", "number optional", ({ estimate, unit }) => formatQuantity(estimate, unit)],
       ["Signature", "wrapped optional", describeSignature],
       ["Resolved (UTC)", "optional", ({ resolved_at }) => resolved_at && formatTime(resolved_at)],
@@ -203,15 +211,17 @@ function describeEvidence(alert) {
  * Counts the keys of alerts in the epoch that is shown. An alert's own rate is that of its last evaluation.
  * @param {Context} context @param {Schemas["Alert"][]} alerts
  */
-async function countAlerts(context, alerts) {
+export async function countAlerts(context, alerts) {
   const time = selectTime({ ...context, route: { epoch: context.route.epoch } });
   // One request counts only one length of destination prefixes.
-  const groups = Map.groupBy(alerts, (alert, index) =>
-    JSON.stringify([
-      { ...selectTraffic(locateAlert(alert)), layer: alert.layer ?? DEFAULT_LAYER },
-      alert.labels.dimension === "dst_addr" && alert.key.split("/")[1],
-      Math.floor(index / KEYS_PER_REQUEST),
-    ]),
+  const groups = Map.groupBy(
+    alerts.filter((alert) => !hasOwnRate(alert)),
+    (alert, index) =>
+      JSON.stringify([
+        { ...selectTraffic(locateAlert(alert)), layer: alert.layer ?? DEFAULT_LAYER },
+        alert.labels.dimension === "dst_addr" && alert.key.split("/")[1],
+        Math.floor(index / KEYS_PER_REQUEST),
+      ]),
   );
   /** @type {Map<Schemas["Alert"], {answer: Answer, rate?: Interval}>} */
   const counts = new Map();
@@ -222,7 +232,7 @@ async function countAlerts(context, alerts) {
     if (!answer) return;
     for (const [index, alert] of group.entries()) {
       const result = answer.results[index];
-      const isKnown = result && !result.unknown_key && !isUnknown(answer);
+      const isKnown = result && !result.unknown_key && !result.no_covered_edge && !isUnknown(answer);
       counts.set(alert, { answer, rate: isKnown ? convertToRate(result, answer.measure, answer) : undefined });
     }
   });
@@ -261,29 +271,49 @@ function createCoverageBadge(answer) {
     : createBadge("warning", `${covered_count} of ${expected_count} edges`);
 }
 
-/** Returns the firings that lasted into the shown epoch. The state has only each key's newest. @param {Context} context */
-async function loadPastFirings({ route, epoch }) {
-  if (!route.epoch) return [];
+/**
+ * Returns the alerts that had begun by the end of the shown epoch, oldest first. state has only each key's
+ * newest firing, so a paused view adds the earlier ones that lasted into its epoch. caveat is set if it may lack some.
+ * @param {Context} context @param {Schemas["AlertState"]} state
+ * @returns {Promise<{alerts: Schemas["Alert"][], caveat?: string | false}>}
+ */
+export async function loadShownAlerts({ route, epoch }, state) {
+  if (!route.epoch) return { alerts: state.alerts };
   const { start, end } = findSpan({}, epoch);
+  const newest = state.alerts.filter(({ since }) => Date.parse(since) < 1000 * end);
   // An ID starts with the Unix time of the firing.
   const before = `${String(end).padStart(10, "0")}-${"0".repeat(12)}`;
-  const firings = await fetchJson("/alerts/history", { before, limit: MAX_FIRING_COUNT }).catch(() => []);
-  return firings.filter(({ resolved_at }) => resolved_at && Date.parse(resolved_at) > 1000 * start);
+  const firings = await fetchJson("/alerts/history", { before, limit: MAX_FIRING_COUNT }).catch(
+    (/** @type {Error} */ error) => error,
+  );
+  if (firings instanceof Error) return { alerts: newest, caveat: `Earlier firings cannot be read: ${firings.message}` };
+  const ids = new Set(newest.map(({ id }) => id));
+  const earlier = firings.filter(
+    ({ id, since, resolved_at }) =>
+      !ids.has(id) && Date.parse(since) < 1000 * end && resolved_at && Date.parse(resolved_at) > 1000 * start,
+  );
+  return {
+    alerts: [...earlier.reverse(), ...newest],
+    caveat:
+      firings.length === MAX_FIRING_COUNT &&
+      `Only the last ${MAX_FIRING_COUNT} firings before this epoch were checked.`,
+  };
 }
 
 /** @type {View["loadContent"]} */
 export async function loadContent(context) {
   const { route, epoch } = context;
-  const { rules, alerts, evaluations, delivery_error } = await fetchJson("/alerts");
+  const state = await fetchJson("/alerts");
+  const { rules, alerts, evaluations, delivery_error } = state;
   // The current alerts are shown even if the history is unavailable, as during an upgrade.
-  const [history, report, pastFirings, scopeAnswers] = await Promise.all([
+  const [history, report, begun, scopeAnswers] = await Promise.all([
     fetchJson("/alerts/history", { limit: HISTORY_ROW_COUNT }).catch(() => []),
     route.firing
       ? fetchJson("/alerts/firing", { id: route.firing }).catch((/** @type {Error} */ error) =>
           error instanceof ApiError && error.status === 404 ? undefined : error,
         )
       : undefined,
-    loadPastFirings(context),
+    loadShownAlerts(context, state),
     countRuleScopes(context, rules),
   ]);
   /** @param {Schemas["Alert"]} alert */
@@ -292,7 +322,6 @@ export async function loadContent(context) {
   if (rules.length + alerts.length + history.length === 0) {
     return [createBanner("neutral", "No rules are set", createParagraph("Add some with: sketchmon alerts set FILE"))];
   }
-  const endTime = route.epoch ? 1000 * findSpan(route, epoch).end : Infinity;
   /** @param {Schemas["Alert"]} alert */
   const isFiring = (alert) => isFiringAt(context, alert);
   /** @param {Schemas["Alert"]} alert */
@@ -306,15 +335,8 @@ export async function loadContent(context) {
           "good",
           alert.resolution === "cleared" ? "Resolved" : `Ended: ${formatIdentifier(alert.resolution ?? "resolved")}`,
         );
-  const ids = new Set(alerts.map(({ id }) => id));
-  const shown = [...pastFirings.filter(({ id }) => !ids.has(id)).reverse(), ...alerts]
-    .filter(({ since }) => Date.parse(since) < endTime)
-    .reverse()
-    .sort((a, b) => Number(isFiring(b)) - Number(isFiring(a)));
-  const counts = await countAlerts(
-    context,
-    shown.filter((alert) => isFiring(alert) && !hasOwnRate(alert)),
-  );
+  const shown = begun.alerts.toReversed().sort((a, b) => Number(isFiring(b)) - Number(isFiring(a)));
+  const counts = await countAlerts(context, shown.filter(isFiring));
   const answers = shown.flatMap((alert) => counts.get(alert)?.answer ?? []);
   /** @param {(rate: Interval, alert: Schemas["Alert"]) => Child} render @returns {(alert: Schemas["Alert"]) => Child} */
   const renderRate = (render) => (alert) => {
@@ -329,6 +351,7 @@ export async function loadContent(context) {
     : evaluatedEpoch > 0 && `evaluated up to epoch ${evaluatedEpoch}`;
   return [
     delivery_error && createBanner("bad", "Delivery to Alertmanager fails", createParagraph(delivery_error)),
+    begun.caveat && createBanner("neutral", begun.caveat),
     createPartialBanner([...answers, ...scopeAnswers.values()]),
     ...(answers[0] ? listTimeBanners(answers[0], findSpan({}, epoch)) : []),
     ...(route.rule && route.key
@@ -358,7 +381,7 @@ export async function loadContent(context) {
         ["Key", "name", (alert) => createAlertLink(alert, "key", alert.key)],
         ["Rate", "number breakable", renderRate(({ estimate }, { unit }) => formatQuantity(estimate, unit))],
         ["95% interval", "number optional", renderRate((rate) => createMuted(formatInterval(rate)))],
-        ["Rule and scope", "name", (alert) => createBlock("lines", alert.rule, createMuted(formatScope(alert)))],
+        RULE_COLUMN,
         [
           "Threshold",
           "optional",

@@ -171,6 +171,20 @@ export function createPullBanner(context) {
   );
 }
 
+/** States why the link to a paused view can show other figures than it once did. @param {Context} context @param {{source: string}[]} answers */
+export function listLinkBanners({ route }, answers) {
+  if (!route.epoch) return [];
+  return [
+    answers.some(({ source }) => source === "rows") &&
+      createBanner(
+        "neutral",
+        "These figures are from stored sample rows, so this link may have shown other estimates before.",
+      ),
+    (route.label || route.dimension?.includes("label.")) &&
+      createBanner("neutral", "Labels apply as they are now, so a change of a label changes the figures of this link."),
+  ];
+}
+
 /**
  * Returns what qualifies answer, which is that of the selected time, and others of the time that it has.
  * @param {Context} context @param {Answer} answer @param {Answer[]} others @returns {Child[]}
@@ -186,6 +200,7 @@ export function listAnswerBanners(context, answer, others) {
         context.route.epoch &&
         context.choices.row_seconds === 0 &&
         createBanner("neutral", "History has no single edges, so this link expires with the edge's summaries."),
+    ...listLinkBanners(context, answers),
   ];
 }
 
@@ -339,11 +354,16 @@ export function createRateCard(label, rate, { measure, partial }, suffix = "") {
   return createCard(label, formatQuantity(rate.estimate, RATE_UNITS[measure]), note, partial);
 }
 
+/** @param {string} label */
+export function createUnknownCard(label) {
+  return createCard(label, "Unknown", "No edge is covered", true);
+}
+
 /** Returns the card of the first key of a count. @param {Answer} answer */
 export function createCountCard(answer, suffix = "") {
   const [result] = answer.results;
   const label = answer.measure === "packets" ? "Packet rate" : "Bit rate";
-  if (isUnknown(answer)) return createCard(label, "Unknown", "No edge is covered", true);
+  if (isUnknown(answer) || result?.no_covered_edge) return createUnknownCard(label);
   return result && createRateCard(label, convertToRate(result, answer.measure, answer), answer, suffix);
 }
 
@@ -351,7 +371,7 @@ export function createCountCard(answer, suffix = "") {
  * Returns the columns of an estimate and its interval.
  * @template Row
  * @param {Answer} answer
- * @param {(row: Row) => Interval | undefined} getCounts
+ * @param {(row: Row) => (Interval & {no_covered_edge?: boolean}) | undefined} getCounts
  * @param {Column<Row>[1]} [className]
  * @returns {Column<Row>[]}
  */
@@ -359,7 +379,7 @@ export function listRateColumns(answer, getCounts, className = "number") {
   /** @param {(rate: Interval) => Child} render @returns {(row: Row) => Child} */
   const renderRate = (render) => (row) => {
     const counts = getCounts(row);
-    return counts ? render(convertToRate(counts, answer.measure, answer)) : "unknown";
+    return counts && !counts.no_covered_edge ? render(convertToRate(counts, answer.measure, answer)) : "unknown";
   };
   return [
     [RATE_UNITS[answer.measure], className, renderRate((rate) => formatQuantity(rate.estimate))],

@@ -16,6 +16,11 @@ export class ApiError extends Error {
   }
 }
 
+/** Reports whether the server has asked for a token, or refused the one that it got. @param {unknown} error */
+export function isUnauthorized(error) {
+  return error instanceof ApiError && error.status === 401;
+}
+
 /** Keeps the token for this tab only. @param {string} token */
 export function saveToken(token) {
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
@@ -35,6 +40,9 @@ export function hasToken() {
 /** @param {string} path @param {AbortSignal} signal */
 async function sendRequest(path, signal) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+  // fetch would throw the same TypeError as for an unreachable server.
+  if (token && /[^ -~]/.test(token))
+    throw new ApiError(/** @type {Problem} */ ({ status: 401, detail: "the token has a character outside ASCII" }));
   const response = await fetch(`api/v1${path}`, { signal, headers: token ? { Authorization: `Bearer ${token}` } : {} });
   if (response.ok) return response;
   const fallback = { status: response.status, detail: `HTTP status ${response.status}` };
@@ -54,18 +62,19 @@ function buildTarget(path, parameters) {
 }
 
 /** @param {string} path @param {object} [parameters] */
-function sendQuery(path, parameters) {
-  return sendRequest(buildTarget(path, parameters), AbortSignal.timeout(REQUEST_TIMEOUT_MS));
+function sendQuery(path, parameters, timeoutMs = REQUEST_TIMEOUT_MS) {
+  return sendRequest(buildTarget(path, parameters), AbortSignal.timeout(timeoutMs));
 }
 
 /**
  * @template {ReadPath} Path
  * @param {Path} path
  * @param {ReadParameters<Path>} [parameters]
+ * @param {number} [timeoutMs]
  * @returns {Promise<ReadReply<Path>>}
  */
-export async function fetchJson(path, parameters) {
-  return (await sendQuery(path, parameters)).json();
+export async function fetchJson(path, parameters, timeoutMs) {
+  return (await sendQuery(path, parameters, timeoutMs)).json();
 }
 
 /** Saves a reply as a file. A plain link could not send the token. @param {string} path @param {object} parameters @param {string} fileName */
@@ -77,7 +86,7 @@ export async function downloadFile(path, parameters, fileName) {
 
 /**
  * Calls onChange at each event, and each time that the stream fails. EventSource
- * is not used because it can neither send a token nor notice a silent server.
+ * is not used because it can neither send a token nor notice a silent server. A refused token ends the stream for good.
  * @param {AbortSignal} stop
  * @param {(failure?: Error) => void} onChange
  */
@@ -101,6 +110,7 @@ export async function followEvents(stop, onChange) {
     } catch (error) {
       clearTimeout(timer);
       if (!stop.aborted) onChange(/** @type {Error} */ (error));
+      if (isUnauthorized(error)) return;
     }
     await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
   }

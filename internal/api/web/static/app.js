@@ -1,7 +1,7 @@
 // Routes between the views, and updates the current one when the server announces an epoch.
 
 import * as alertsView from "./alerts.js";
-import { ApiError, fetchJson, followEvents } from "./api.js";
+import { ApiError, fetchJson, followEvents, isUnauthorized } from "./api.js";
 import * as changesView from "./changes.js";
 import { releaseCharts, resetHiddenSeries, waitUntilDragEnds } from "./chart.js";
 import { loadChoices } from "./choices.js";
@@ -104,7 +104,7 @@ function describeClock({ route, epoch, status: { latest } }, isPartial) {
 /** @param {Error} error @param {Status | undefined} status The status that was read with the failed load. @param {Context} [context] */
 function renderFailure(error, status, context) {
   // After a navigation, the content belongs to another view.
-  if (content.ariaBusy || !isOutage(error)) patchChildren(content, []);
+  if (content.ariaBusy || !isOutage(error) || isUnauthorized(error)) patchChildren(content, []);
   content.className = "stale";
   if (isOutage(error)) renderClock(createBadge("bad", "No answer"));
   const state = { status: knownStatus, isStatusCurrent: Boolean(status), hasContent: content.hasChildNodes(), context };
@@ -174,7 +174,7 @@ async function loadView() {
   if (loadNumber !== loadCount) return;
   if (result instanceof Error) {
     renderFailure(result, status, context);
-    if (isOutage(result)) scheduleUpdate(RETRY_INTERVAL_MS);
+    if (isOutage(result) && !isUnauthorized(result)) scheduleUpdate(RETRY_INTERVAL_MS);
   } else {
     patchChildren(getElement("error"), []);
     patchChildren(content, result);
@@ -220,7 +220,7 @@ function handleEvent(failure) {
   if (failure || (!isFinal && performance.now() >= freshUntil)) requestUpdate();
   else loadAlerts();
   const followUpDelay = VIEWS.get(readRoute().view)?.FOLLOW_UP_DELAY_MS;
-  if (followUpDelay && !isFinal) scheduleUpdate(followUpDelay);
+  if (followUpDelay && !isFinal && !isUnauthorized(failure)) scheduleUpdate(followUpDelay);
 }
 
 /** A navigation that changes the result of this function starts at the top of the page. */

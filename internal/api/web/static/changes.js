@@ -8,12 +8,14 @@ import {
   describePeriod,
   isUnknown,
   listBaselineBanners,
+  listLinkBanners,
   listTimeBanners,
 } from "./answer.js";
 import { fetchJson } from "./api.js";
 import {
   createBaselineSelect,
   createDimensionSelect,
+  createPrefixLengthSelect,
   createSecondDimensionSelect,
   listTrafficControls,
 } from "./controls.js";
@@ -27,7 +29,7 @@ import {
   RATE_UNITS,
   withoutPadding,
 } from "./format.js";
-import { selectTraffic } from "./route.js";
+import { selectPrefixLengths, selectTraffic } from "./route.js";
 import { loadTotalSeries } from "./series.js";
 import { findSpan, selectBaseline, selectTime } from "./time.js";
 
@@ -42,6 +44,7 @@ export function createToolbar(context) {
   return [
     createDimensionSelect(context),
     createSecondDimensionSelect(context),
+    createPrefixLengthSelect(context),
     ...listTrafficControls(context),
     createBaselineSelect(context),
   ];
@@ -62,7 +65,7 @@ export function createTrendBadge(change, total) {
 /** @type {View["loadContent"]} */
 export async function loadContent(context) {
   const parameters = { ...selectTraffic(context.route), ...selectTime(context), ...selectBaseline(context) };
-  const comparison = fetchJson("/changes", { ...parameters, limit: ROW_COUNT });
+  const comparison = fetchJson("/changes", { ...parameters, ...selectPrefixLengths(context.route), limit: ROW_COUNT });
   const total = comparison.then(
     ({ period, measure }) => countFilteredTotal(context, period, measure),
     () => undefined,
@@ -71,6 +74,9 @@ export async function loadContent(context) {
   const { period, baseline, measure, partial, max_omitted_difference: omitted } = changes;
   /** @param {Interval} counts */
   const toRate = (counts) => convertToRate(counts, measure, period);
+  /** @param {Schemas["Change"]} change @param {Interval} counts */
+  const formatSide = (change, counts) =>
+    change.no_covered_edge && counts.estimate === 0 ? "unknown" : formatQuantity(toRate(counts).estimate);
   const totalCount = (await total)?.results[0]?.estimate ?? period.total;
   const note = `${describePeriod(period)}, against ${describePeriod(baseline)}`;
   return [
@@ -78,6 +84,7 @@ export async function loadContent(context) {
     ...listTimeBanners(period, findSpan(context.route, context.epoch)),
     ...listBaselineBanners(changes),
     period.source === "pull" && createPullBanner(context),
+    ...listLinkBanners(context, [period, baseline]),
     totalPanel,
     createPanel(
       { title: "Largest changes", note, isPartial: partial },
@@ -91,14 +98,18 @@ export async function loadContent(context) {
         : createTable(changes.results, [
             createKeyColumn(changes.dimension),
             ["Trend", "", (change) => createTrendBadge(change, totalCount) ?? createMuted("unclear")],
-            [`Change in ${RATE_UNITS[measure]}`, "number", (change) => formatQuantity(toRate(change).estimate)],
+            [
+              `Change in ${RATE_UNITS[measure]}`,
+              "number",
+              (change) => (change.no_covered_edge ? "unknown" : formatQuantity(toRate(change).estimate)),
+            ],
             [
               `${100 * changes.confidence}% interval`,
               "number",
-              (change) => createMuted(formatInterval(toRate(change))),
+              (change) => createMuted(change.no_covered_edge ? "unknown" : formatInterval(toRate(change))),
             ],
-            ["Before", "number optional", (change) => formatQuantity(toRate(change.baseline).estimate)],
-            ["After", "number optional", (change) => formatQuantity(toRate(change.period).estimate)],
+            ["Before", "number optional", (change) => formatSide(change, change.baseline)],
+            ["After", "number optional", (change) => formatSide(change, change.period)],
           ]),
     ),
   ];

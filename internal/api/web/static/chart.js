@@ -12,8 +12,8 @@ const MIN_DRAG_PIXELS = 5;
 const AXIS = { stroke: "#7c899c", grid: { stroke: "#7c899c26", width: 1 }, ticks: { show: false } };
 
 /**
- * The rate of each key from start to end, in Unix seconds. It has none if nothing was covered.
- * @typedef {{start: number, end: number, isPartial: boolean, rates: Interval[]}} ChartPoint
+ * The rate of each key from start to end, in Unix seconds. A key has none if no edge that can have it was covered.
+ * @typedef {{start: number, end: number, isPartial: boolean, rates: (Interval | undefined)[]}} ChartPoint
  */
 
 /** @type {Set<{plot: Plot, observer: ResizeObserver}>} */
@@ -79,9 +79,9 @@ function selectPoints(plot, points, left, right) {
  * Draws rates with their error band. Partial points have their own dashed line on a shaded
  * background and are never joined to complete ones, so that a gap does not read as a dip.
  * @param {ChartPoint[]} knownPoints
- * @param {{title: string, unit: string, selected: Span, isExact?: boolean, budget?: Budget}} options
+ * @param {{title: string, unit: string, selected: Span, isExact?: boolean, isSelectable?: boolean, budget?: Budget}} options
  */
-export function createChart(knownPoints, { title, unit, selected, isExact = false, budget }) {
+export function createChart(knownPoints, { title, unit, selected, isExact = false, isSelectable, budget }) {
   const points = markGaps(knownPoints);
   /** @type {PlotSeries[]} */
   const series = [];
@@ -124,7 +124,14 @@ export function createChart(knownPoints, { title, unit, selected, isExact = fals
   if (budget) {
     addSeries({ label: budget.label, stroke: RED, width: 1.5, dash: [6, 4] }, (point) => budget.getRate(point.start));
   }
-  return createPlot(points, { title, selected, height: HEIGHT, series, arrange: () => ({ values, bands }) });
+  return createPlot(points, {
+    title,
+    selected,
+    isSelectable,
+    height: HEIGHT,
+    series,
+    arrange: () => ({ values, bands }),
+  });
 }
 
 /** The series that the user has hidden, by the chart's title and their label. An update replaces the charts. @type {Set<string>} */
@@ -144,13 +151,13 @@ function listIsolatedValues(plot, seriesIndex) {
 }
 
 /**
- * Draws series over the time of points, and shades the partial ones. A click or a drag selects a time.
+ * Draws series over the time of points, and shades the partial ones. A click or a drag selects a time, unless isSelectable is false.
  * arrange returns the values of each series, and the bands, while the given series are shown. A band counts series from 1.
  * @param {ChartPoint[]} points
- * @param {{title: string, selected: Span, height: number, series: PlotSeries[],
+ * @param {{title: string, selected: Span, isSelectable?: boolean, height: number, series: PlotSeries[],
  *   arrange: (isShown: boolean[]) => {values: (number | null)[][], bands: {series: [number, number], fill?: string}[]}}} options
  */
-export function createPlot(points, { title, selected, height, series, arrange }) {
+export function createPlot(points, { title, selected, isSelectable = true, height, series, arrange }) {
   const isWithinDay = (points.at(-1)?.end ?? 0) - (points[0]?.start ?? 0) <= 86_400;
   const times = points.map(({ start, end }) => (start + end) / 2);
   const partialPoints = points.filter((point) => point.isPartial);
@@ -196,7 +203,7 @@ export function createPlot(points, { title, selected, height, series, arrange })
       ],
       bands,
       tzDate: (time) => uPlot.tzDate(new Date(1000 * time), "Etc/UTC"),
-      cursor: { y: false, drag: { x: true, setScale: false, dist: MIN_DRAG_PIXELS } },
+      cursor: { y: false, drag: { x: isSelectable, setScale: false, dist: MIN_DRAG_PIXELS } },
       scales: {
         x: { range: [points[0]?.start ?? 0, points.at(-1)?.end ?? 1] },
         y: { range: (_, _low, high) => [0, 1.1 * high || 1] },
@@ -220,7 +227,7 @@ export function createPlot(points, { title, selected, height, series, arrange })
     container,
   );
   plot.over.onmousedown = startDrag;
-  plot.over.onclick = ({ offsetX }) => selectPoints(plot, points, offsetX, offsetX);
+  if (isSelectable) plot.over.onclick = ({ offsetX }) => selectPoints(plot, points, offsetX, offsetX);
   const observer = new ResizeObserver(() => plot.setSize({ width: container.clientWidth, height }));
   observer.observe(container);
   charts.add({ plot, observer });

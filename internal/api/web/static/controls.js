@@ -21,6 +21,7 @@ import {
   findSpan,
   isDuration,
   parseDuration,
+  parseEndTime,
   parseTime,
   TIME_PATTERN,
   toTimestamp,
@@ -82,6 +83,25 @@ export function createSecondDimensionSelect(context) {
   const select = createSelect("And by", "dimension", [[first, "Nothing"], ...choices], { prefix_length: undefined });
   select.querySelector("select")?.setAttribute("name", "second_dimension");
   return !first.includes("+") && select;
+}
+
+// A roll-up of IPv6 prefixes is twice as long as one of IPv4, as /48 is of /24.
+const PREFIX_CHOICES = [
+  ["", "/24 and /48"],
+  ["20", "/20 and /40"],
+  ["16", "/16 and /32"],
+  ["8", "/8 and /16"],
+];
+const ADDRESS_CHOICES = [["", "Whole addresses"], ["24", "/24 and /48"], ...PREFIX_CHOICES.slice(1)];
+
+/** @param {Context} context */
+export function createPrefixLengthSelect({ route: { dimension = "src_prefix" }, status }) {
+  if (dimension === "dst_addr") return createSelect("Prefix length", "prefix_length", ADDRESS_CHOICES);
+  return (
+    dimension === "src_prefix" &&
+    status.sketch !== "count" &&
+    createSelect("Prefix length", "prefix_length", PREFIX_CHOICES)
+  );
 }
 
 /** @param {Context} context */
@@ -179,9 +199,10 @@ export function createTimeForm({ route, epoch, status }, hasRange = true) {
       return navigate(buildUrl({ window: startInput.value, epoch: undefined }));
     const now = Number(form.dataset.now);
     const start = parseTime(startInput.value, now);
-    const end = hasRange && endInput.value ? parseTime(endInput.value, now) : start + 1;
+    const end = hasRange && endInput.value ? parseEndTime(endInput.value, startInput.value, now) : start + 1;
     const [first, last] = [Math.min(start, end), Math.max(start, end)];
-    if (last <= now) return navigate(buildSpanUrl({ start: first, end: Math.max(last, first + 1) }));
+    if (first < now && start <= now)
+      return navigate(buildSpanUrl({ start: first, end: Math.max(Math.min(last, now), first + 1) }));
     const input = start < now ? endInput : startInput;
     input.setCustomValidity(
       Number.isNaN(last)

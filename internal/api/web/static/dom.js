@@ -24,7 +24,7 @@ export function createBlock(className, ...children) {
 }
 
 /** Returns nodes for text in which an address breaks only after a colon or a plus sign, and never within a number. @param {string} text */
-function protectAddress(text) {
+export function protectAddress(text) {
   if (!/\d\.\d+\.\d|:[\da-f]*:/.test(text) || /\s/.test(text)) return [text];
   return text
     .split(/(?<=[:+])(?!:)/)
@@ -96,7 +96,10 @@ export function createTable(rows, columns) {
   if (rows.length === 0) return createParagraph("None.");
   const headers = columns.map(([title, className]) => createElement("th", { className, scope: "col" }, title));
   const body = rows.map((row, index) => {
-    const cells = columns.map(([, className, render]) => createElement("td", { className }, render(row, index)));
+    const cells = columns.map(([, className, render]) => {
+      const child = render(row, index);
+      return createElement("td", { className }, ...(typeof child === "string" ? protectAddress(child) : [child]));
+    });
     const names = cells.filter((cell) => cell.className === "name");
     // A long name is cut, so its tooltip has all of it.
     for (const cell of names) cell.title = cell.textContent;

@@ -1,6 +1,6 @@
 // What the page shows instead of an answer: the cause, and what to do about it.
 
-import { ApiError, hasToken, saveToken } from "./api.js";
+import { ApiError, hasToken, isUnauthorized, saveToken } from "./api.js";
 import { isPulled } from "./choices.js";
 import { createCoordinatorPanel, listCoordinators } from "./coordinators.js";
 import { createBanner, createBlock, createElement, createLink, createParagraph } from "./dom.js";
@@ -64,6 +64,8 @@ function createSelectionBanner(error, context) {
       "links",
       isExpiredPull && createLink(buildUrl(stored), "Show what is stored of that time"),
       readRoute().epoch && createLink(buildUrl({ epoch: undefined, window: undefined }), "Show the newest epoch"),
+      Object.keys(NO_FILTERS).some((name) => name in readRoute()) &&
+        createLink(buildUrl(NO_FILTERS), "Remove the filters"),
       createLink("?", "Start again"),
     ),
   );
@@ -75,7 +77,7 @@ function createSelectionBanner(error, context) {
  * @returns {Child[]}
  */
 export function describeFailure(error, { status, isStatusCurrent, hasContent, context }) {
-  if (error instanceof ApiError && error.status === 401) return [createTokenBanner()];
+  if (isUnauthorized(error)) return [createTokenBanner()];
   if (error instanceof ApiError && error.status === 403 && error.message.includes("token for one customer")) {
     location.replace("customer.html");
     return [];

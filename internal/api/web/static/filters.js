@@ -63,7 +63,9 @@ export function createFilterForm(context) {
   form.onsubmit = (event) => {
     event.preventDefault();
     const otherScope = { region: { edge: undefined }, edge: { region: undefined } }[select.value];
-    navigate(buildUrl({ ...otherScope, ...convertToFilters(select.value, input.value.trim()) }));
+    // A customer's name can hold a comma and a space.
+    const value = select.value === "customer" ? input.value : input.value.replace(/\s*,\s*/g, ",");
+    navigate(buildUrl({ ...otherScope, ...convertToFilters(select.value, value.trim()) }));
   };
   return createField("Filter", form);
 }

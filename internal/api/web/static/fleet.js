@@ -6,6 +6,7 @@ import {
   createPartialBanner,
   createResultTable,
   createTotalCard,
+  createUnknownCard,
   describeAnswer,
   isUnknown,
   listTimeBanners,
@@ -154,9 +155,7 @@ function createLoadCards(fleet, total, workNote) {
   const { partial } = total;
   /** @param {string} label @param {string} value @param {string} note */
   const create = (label, value, note) =>
-    total.covered_count > 0
-      ? createCard(label, value, note, partial)
-      : createCard(label, "Unknown", "No edge is covered", true);
+    total.covered_count > 0 ? createCard(label, value, note, partial) : createUnknownCard(label);
   const summaryBytes = formatQuantity(total.summary_bytes / Math.max(total.covered_count, 1), "B");
   return createBlock(
     "cards",

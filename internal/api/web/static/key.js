@@ -25,7 +25,7 @@ import {
 } from "./dom.js";
 import { formatCount, formatInterval, formatQuantity, formatTime } from "./format.js";
 import { loadPercentileCard } from "./percentile.js";
-import { buildUrl, formatDimension, keepKeyAsFilters, redirect, selectTraffic } from "./route.js";
+import { buildUrl, formatDimension, keepKeyAsFilters, narrowToKey, redirect, selectTraffic } from "./route.js";
 import { loadKeySeries } from "./series.js";
 import { selectSameTime, selectTime } from "./time.js";
 
@@ -110,7 +110,16 @@ async function describeEpochInProgress({ route, alerts }) {
 }
 
 /** An alert can fire inside an epoch, and links to it. @type {View["loadContent"]} */
-export async function loadContent(context) {
+export async function loadContent(selected) {
+  const route = narrowToKey(selected.route);
+  if (!route) {
+    const link = createLink(
+      buildUrl({ region: undefined, edge: undefined, label: undefined }),
+      "Show it in the whole fleet",
+    );
+    return [createBanner("neutral", `${selected.route.key} is outside the selected scope.`, link)];
+  }
+  const context = { ...selected, route };
   const newest = context.status.latest?.epoch ?? context.epoch;
   // An epoch that has ended becomes the newest only once its summaries have arrived.
   if (context.epoch <= newest || context.epoch > newest + 2) return loadEndedEpoch(context);

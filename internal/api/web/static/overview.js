@@ -1,6 +1,14 @@
 // The opening view: what is unusual in the whole fleet, and where.
 
-import { createAlertLink, formatScope, formatThresholds, isFiringAt } from "./alerts.js";
+import {
+  countAlerts,
+  createAlertLink,
+  formatThresholds,
+  hasOwnRate,
+  isFiringAt,
+  loadShownAlerts,
+  RULE_COLUMN,
+} from "./alerts.js";
 import { createCoverageCard, createTotalCard } from "./answer.js";
 import { fetchJson } from "./api.js";
 import { listRegions } from "./choices.js";
@@ -65,23 +73,29 @@ function createRemainderLink(count, view) {
 async function findAlerts(context) {
   const state = await context.alerts;
   if (state instanceof Error) return { caveat: `Alerts cannot be read: ${state.message}` };
-  const firing = state?.alerts.filter((alert) => isFiringAt(context, alert)).reverse() ?? [];
-  const errorCount = Object.values(state?.evaluations ?? {}).filter(({ error }) => error).length;
+  if (!state) return {};
+  const shown = await loadShownAlerts(context, state);
+  const firing = shown.alerts.filter((alert) => isFiringAt(context, alert)).reverse();
+  const errorCount = Object.values(state.evaluations).filter(({ error }) => error).length;
   const failures = [
     errorCount > 0 && `${formatCountOf(errorCount, "alert rule")} cannot be evaluated.`,
-    state?.delivery_error && "Delivery to Alertmanager fails.",
+    state.delivery_error && "Delivery to Alertmanager fails.",
+    shown.caveat,
   ];
   const caveat = failures.filter(Boolean).join(" ");
   if (firing.length === 0) return { caveat };
-  const table = createTable(firing.slice(0, ROW_COUNT), [
+  const rows = firing.slice(0, ROW_COUNT);
+  // An alert's own rate is that of its last evaluation, which can be long after a paused view's epoch.
+  const counts = context.route.epoch ? await countAlerts(context, rows) : undefined;
+  /** @param {Schemas["Alert"]} alert */
+  const formatAlertRate = (alert) => {
+    const rate = counts && !hasOwnRate(alert) ? counts.get(alert)?.rate : !alert.rate_unknown && alert;
+    return rate ? formatQuantity(rate.estimate, alert.unit) : "unknown";
+  };
+  const table = createTable(rows, [
     ["Key", "name", (alert) => createAlertLink(alert, "key", alert.key)],
-    [
-      "Last rate",
-      "number breakable",
-      (alert) => (alert.rate_unknown ? "unknown" : formatQuantity(alert.estimate, alert.unit)),
-    ],
-    ["Rule", "name", ({ rule }) => rule],
-    ["Scope", "optional", formatScope],
+    [counts ? "Rate" : "Last rate", "number breakable", formatAlertRate],
+    RULE_COLUMN,
     ["Threshold", "wrapped optional", formatThresholds],
     ["Since (UTC)", "optional", ({ since }) => formatTime(since)],
     ["", "optional", (alert) => alert.evidence && createAlertLink(alert, "alerts", "Evidence")],

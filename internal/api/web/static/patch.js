@@ -18,7 +18,8 @@ function patchNode(node, source) {
   const isValueReplaced = node.getAttribute("value") !== source.getAttribute("value");
   for (const name of new Set([...node.getAttributeNames(), ...source.getAttributeNames()])) {
     const value = source.getAttribute(name);
-    if (value === node.getAttribute(name)) continue;
+    // Only the user opens and closes a details element.
+    if (value === node.getAttribute(name) || name === "open") continue;
     if (value === null) node.removeAttribute(name);
     // The content security policy forbids setting this attribute, and allows the property.
     else if (name === "style" && node instanceof HTMLElement) node.style.cssText = value;

@@ -1,6 +1,6 @@
 // The card of the 95th percentile of five-minute rates.
 
-import { createRateCard } from "./answer.js";
+import { createRateCard, createUnknownCard } from "./answer.js";
 import { fetchJson } from "./api.js";
 import { createCard, createLink } from "./dom.js";
 import { convertToRate, formatCount, formatDuration } from "./format.js";
@@ -27,6 +27,7 @@ export async function loadPercentileCard({ route, epoch }, key) {
   const subject = key === undefined ? { dimension: undefined } : { key: [key] };
   try {
     const reply = await fetchJson("/percentile", { ...traffic, ...subject, ...selectSpan(findSpan(route, epoch)) });
+    if (reply.results[0]?.no_covered_edge) return createUnknownCard(LABEL);
     const step = { start: toTimestamp(0), end: toTimestamp(reply.step_seconds) };
     const length = formatDuration(reply.step_count * reply.step_seconds);
     const isShortened = reply.uncovered?.some(({ reason }) => reason !== "not_ended");

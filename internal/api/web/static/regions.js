@@ -102,10 +102,10 @@ export function createAccuracy(accuracy) {
 /** @type {Column<Schemas["Load"]>[]} */
 const LOAD_COLUMNS = [
   ["packets/s", "number", (load) => formatEpochRate(load.packets)],
-  ["bit/s", "number", (load) => formatEpochRate(8 * load.bytes)],
-  ["Sampling", "number", (load) => formatSampling(load.sampled_packets / load.packets)],
-  ["samples/s", "number", (load) => formatEpochRate(load.sampled_packets)],
-  ["Uplink bit/s", "number", (load) => formatEpochRate(8 * load.summary_bytes)],
+  ["bit/s", "number optional", (load) => formatEpochRate(8 * load.bytes)],
+  ["Sampling", "number optional", (load) => formatSampling(load.sampled_packets / load.packets)],
+  ["samples/s", "number optional", (load) => formatEpochRate(load.sampled_packets)],
+  ["Uplink bit/s", "number optional", (load) => formatEpochRate(8 * load.summary_bytes)],
 ];
 
 /**
@@ -142,7 +142,7 @@ export function createRegionPanel(route, { regions, region_count, partial_region
       ["Region", "name", ({ region }) => createLink(buildUrl({ ...FIRST_PAGE, region }), region)],
       ["Recent load", "wide", (row) => createSparkline(row.recent_packets)],
       ...markUnknown(LOAD_COLUMNS, (/** @type {Schemas["RegionView"]} */ row) => row.unknown),
-      ["Planned error", "number", ({ accuracy }) => createAccuracy(accuracy)],
+      ["Planned error", "number optional", ({ accuracy }) => createAccuracy(accuracy)],
       [
         "Edges covered",
         "number",
@@ -168,10 +168,14 @@ export function createEdgePanel(route, { direction, edges, edge_sample_rate_budg
   /** @type {Column<Schemas["EdgeLoad"]>[]} */
   const columns = [
     ...LOAD_COLUMNS.filter(([title]) => title !== "Sampling"),
-    ["Sampling", "number", (row) => formatSampling(row.probability)],
-    ["Quantum", "number", (row) => formatQuantity(row.quantum)],
-    ["Of work budget", "number", (row) => formatPercent(row.sampled_packets / EPOCH_SECONDS / edge_sample_rate_budget)],
-    ["Of size limit", "number", (row) => formatPercent(row.summary_bytes / summary_bytes_limit)],
+    ["Sampling", "number optional", (row) => formatSampling(row.probability)],
+    ["Quantum", "number optional", (row) => formatQuantity(row.quantum)],
+    [
+      "Of work budget",
+      "number optional",
+      (row) => formatPercent(row.sampled_packets / EPOCH_SECONDS / edge_sample_rate_budget),
+    ],
+    ["Of size limit", "number optional", (row) => formatPercent(row.summary_bytes / summary_bytes_limit)],
   ];
   const matching = edges
     .filter(({ edge }) => edge.toLowerCase().includes(route.match?.toLowerCase() ?? ""))

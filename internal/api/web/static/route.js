@@ -87,6 +87,12 @@ export function selectTraffic(route) {
   return { dimension, measure, direction, ...scope, ...selectFilters(route) };
 }
 
+/** Returns the API parameters that roll up the prefixes of a ranking. @param {Route} route */
+export function selectPrefixLengths({ dimension = "src_prefix", prefix_length }) {
+  const length = Number(["src_prefix", "dst_addr"].includes(dimension) && prefix_length) || undefined;
+  return { prefix_length: length, ipv6_prefix_length: length && 2 * length };
+}
+
 /** Returns the filters that select one key. Only a customer's name can hold a "+". @param {Dimension} dimension @param {string} key */
 export function convertToFilters(dimension, key) {
   const fields = splitDimension(dimension);
@@ -111,6 +117,32 @@ export function convertToFilters(dimension, key) {
 export function keepKeyAsFilters() {
   const { view, dimension = "src_prefix", key } = readRoute();
   return view === "key" && key ? { ...convertToFilters(dimension, key), key: undefined } : {};
+}
+
+/** Reports whether dimension has a region, an edge or a label. @param {Dimension} dimension */
+export function hasScopeAttribute(dimension) {
+  return /(^|\+)(region|edge|label\.)/.test(dimension);
+}
+
+/**
+ * Returns the route of a key's view with a scope of only the edges that can have the key, so that another
+ * edge's gap is no gap of that key. It returns undefined if the route's own scope excludes the key.
+ * @param {Route} route @returns {Route | undefined}
+ */
+export function narrowToKey(route) {
+  const { dimension = "src_prefix", key = "" } = route;
+  // A scope cannot state a name with a comma or an escape.
+  if (!hasScopeAttribute(dimension) || /[,%]/.test(key)) return route;
+  const { region, edge, label = route.label } = convertToFilters(dimension, key);
+  /** @param {string | undefined} list @param {string | undefined} name */
+  const excludes = (list, name) => list && name && !list.split(",").includes(name);
+  const parseLabels = (text = "") =>
+    new Map(text.split("+").map((condition) => [condition.split("=")[0], condition.split("=")[1]]));
+  const keyLabels = parseLabels(label);
+  const excludesLabel = [...parseLabels(route.label)].some(([name, list]) => excludes(list, keyLabels.get(name)));
+  if (excludes(route.region, region) || excludes(route.edge, edge) || excludesLabel) return undefined;
+  // An edge as the scope would replace the route's regions.
+  return { ...route, region: region ?? route.region, edge: route.edge ?? (route.region ? undefined : edge), label };
 }
 
 /** Returns the route of the key whose count is the total of the filtered traffic, if there is one. @param {Context} context @returns {(Route & {key: string}) | undefined} */

@@ -2,12 +2,15 @@
 
 import { fetchJson } from "./api.js";
 import { createElement, createLink, createMuted, setChildren } from "./dom.js";
-import { buildUrl, FIRST_PAGE, formatDimension, NO_FILTERS, navigate, readRoute } from "./route.js";
+import { buildUrl, FIRST_PAGE, formatDimension, hasScopeAttribute, NO_FILTERS, navigate, readRoute } from "./route.js";
 
 /** @param {Schemas["Suggestion"]} suggestion */
 function buildSuggestionUrl({ kind, dimension, value, region, layer }) {
   if (kind === "key") return buildUrl({ ...NO_FILTERS, view: "key", dimension, key: value });
-  const { view } = readRoute();
+  const { view, dimension: shownDimension = "" } = readRoute();
+  // The shown key may have no edge in the found scope.
+  if (view === "key" && hasScopeAttribute(shownDimension))
+    return buildUrl({ ...NO_FILTERS, region: undefined, edge: undefined, layer, dimension: kind, key: value });
   const scope = kind === "edge" ? { region, edge: value } : { region: value, edge: undefined };
   // Alerts and the overview have no scope.
   return buildUrl({ ...scope, ...FIRST_PAGE, layer, view: view === "alerts" || view === "overview" ? "top" : view });
@@ -48,6 +51,7 @@ export function attachSearch(form) {
     if (isSubmitted && best?.exact) return navigate(buildSuggestionUrl(best));
     setChildren(list, [
       !best && createNotice("No address, prefix, port, customer, region or edge matches."),
+      !best && /[.:].*\/\d+$/.test(text) && createNotice("The longest prefixes are /24 for IPv4, and /48 for IPv6."),
       best && isSubmitted && createNotice(`Nothing is named ${text}. Choose one of these:`),
       ...reply.suggestions.map(createSuggestion),
     ]);

@@ -29,7 +29,9 @@ function listPoints({ points, measure }, answer) {
       isPartial: (isShown ? answer : point).partial,
       total: convertToRate({ estimate: (isShown ? answer : point).total, lower: 0, upper: 0 }, measure, point).estimate,
       isNoise: results[0]?.below_resolution,
-      rates: isCovered ? results.map((counts) => convertToRate(counts, measure, point)) : [],
+      rates: isCovered
+        ? results.map((counts) => (counts.no_covered_edge ? undefined : convertToRate(counts, measure, point)))
+        : [],
     };
   });
 }
@@ -131,7 +133,7 @@ async function fetchStackedPanel(context, title, ranking) {
     const totalPoint = totals.get(point.end);
     const whole = totalSeries ? totalPoint?.rates[0]?.estimate : unfiltered ? point.total : undefined;
     point.isPartial ||= Boolean(totalPoint?.isPartial);
-    const difference = rates.reduce((sum, { estimate }) => sum - estimate, whole ?? 0);
+    const difference = rates.reduce((sum, rate) => sum - (rate?.estimate ?? 0), whole ?? 0);
     // The estimates can exceed the total, and the subtraction has a rounding error.
     const rest = difference > 1e-9 * (whole ?? 0) ? difference : 0;
     if (whole !== undefined && rates.length > 0) rates.push({ estimate: rest, lower: rest, upper: rest });

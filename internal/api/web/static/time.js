@@ -51,6 +51,27 @@ export function parseTime(text, now) {
   return !date && time > now + 3600 ? time - 86_400 : time;
 }
 
+/**
+ * Returns the Unix seconds of the end of a range, as parseTime does. A time without a date is on the day on which the range starts,
+ * or on the next if it is before the start there. It stays before the start if the two are more likely to be swapped.
+ * @param {string} text @param {string} startText @param {number} now
+ */
+export function parseEndTime(text, startText, now) {
+  const [start, parsed] = [parseTime(startText, now), parseTime(text, now)];
+  if (isDuration(text) || text.includes("-")) return parsed;
+  const day = isDuration(startText) ? parsed : start;
+  const end = day - (day % 86_400) + (parsed % 86_400);
+  return end <= start && (end + 86_400 <= now || start - end > 43_200 || isDuration(startText)) ? end + 86_400 : end;
+}
+
+/** Formats 81900 as "22h45m", which parseDuration reads. @param {number} seconds */
+function formatWindow(seconds) {
+  const counts = { d: seconds / 86_400, h: (seconds / 3600) % 24, m: (seconds / 60) % 60, s: seconds % 60 };
+  return Object.entries(counts)
+    .map(([unit, count]) => (count >= 1 ? `${Math.floor(count)}${unit}` : ""))
+    .join("");
+}
+
 /** Returns the selected time in Unix seconds. @param {Route} route @param {number} epoch @returns {Span} */
 export function findSpan({ window }, epoch) {
   const end = (epoch + 1) * EPOCH_SECONDS;
@@ -70,8 +91,10 @@ export function selectTime({ route, epoch }) {
 }
 
 /** Returns the API parameters that select the same time as answer. @param {Schemas["ComparedPeriod"]} answer */
-export function selectSameTime({ epoch, start, end }) {
-  return countEpochs({ start, end }) > 1 ? { start, end } : { epoch };
+export function selectSameTime({ epoch, start, end, source }) {
+  if (countEpochs({ start, end }) > 1) return { start, end };
+  // The summaries of the epoch may have expired.
+  return source === "rows" || source === "history" ? { at: start } : { epoch };
 }
 
 /** Returns the route's baseline, unless that would overlap the selected time. @param {Route} route */
@@ -105,5 +128,8 @@ export function selectChartTime({ route, epoch, status }, minStepSeconds = 0, mi
 export function buildSpanUrl({ start, end }) {
   const lastEpoch = Math.ceil(end / EPOCH_SECONDS) - 1;
   const epochCount = lastEpoch + 1 - Math.floor(start / EPOCH_SECONDS);
-  return buildUrl({ epoch: String(lastEpoch), window: epochCount > 1 ? `${epochCount * EPOCH_SECONDS}s` : undefined });
+  return buildUrl({
+    epoch: String(lastEpoch),
+    window: epochCount > 1 ? formatWindow(epochCount * EPOCH_SECONDS) : undefined,
+  });
 }

@@ -7,6 +7,7 @@ import {
   createResultTable,
   createTotalCard,
   describeAnswer,
+  formatLength,
   listAnswerBanners,
   listBaselineBanners,
   listRateColumns,
@@ -18,36 +19,25 @@ import {
   createBaselineSelect,
   createChoices,
   createDimensionSelect,
+  createPrefixLengthSelect,
   createSecondDimensionSelect,
-  createSelect,
   listTrafficControls,
 } from "./controls.js";
 import { createBlock, createCard, createElement, createPanel, createParagraph } from "./dom.js";
 import { countEpochs, formatPercent, formatRate } from "./format.js";
 import { loadPercentileCard } from "./percentile.js";
-import { hasFieldFilter, readRoute, selectTraffic } from "./route.js";
+import { hasFieldFilter, readRoute, selectPrefixLengths, selectTraffic } from "./route.js";
 import { loadStackedSeries, loadTotalSeries } from "./series.js";
 import { findSpan, selectBaseline, selectSameTime, selectSpan, selectTime } from "./time.js";
 
 const ROW_COUNT = 50;
-// A roll-up of IPv6 prefixes is twice as long as one of IPv4, as /48 is of /24.
-const PREFIX_CHOICES = [
-  ["", "/24 and /48"],
-  ["20", "/20 and /40"],
-  ["16", "/16 and /32"],
-  ["8", "/8 and /16"],
-];
-const ADDRESS_CHOICES = [["", "Whole addresses"], ["24", "/24 and /48"], ...PREFIX_CHOICES.slice(1)];
 
 /** @type {View["createToolbar"]} */
 export function createToolbar(context) {
-  const { dimension } = selectTraffic(context.route);
-  const hasPrefixes = dimension === "src_prefix" && context.status.sketch !== "count";
   return [
     createDimensionSelect(context),
     createSecondDimensionSelect(context),
-    hasPrefixes && createSelect("Prefix length", "prefix_length", PREFIX_CHOICES),
-    dimension === "dst_addr" && createSelect("Prefix length", "prefix_length", ADDRESS_CHOICES),
+    createPrefixLengthSelect(context),
     ...listTrafficControls(context),
     createBaselineSelect(context),
     createChoices("Chart", "chart", [
@@ -98,14 +88,11 @@ function createExportButton(context, shown) {
 /** @type {View["loadContent"]} */
 export async function loadContent(context) {
   const traffic = selectTraffic(context.route);
-  const hasPrefixes = ["src_prefix", "dst_addr"].includes(traffic.dimension);
-  const length = Number(hasPrefixes && context.route.prefix_length) || undefined;
   const ranking = fetchJson("/top", {
     ...traffic,
     ...selectTime(context),
     limit: ROW_COUNT,
-    prefix_length: length,
-    ipv6_prefix_length: length && 2 * length,
+    ...selectPrefixLengths(context.route),
   });
   /** @param {Measure} measure */
   const countTotal = (measure) =>
@@ -164,6 +151,9 @@ export async function loadContent(context) {
     createPanel(
       { title: "Top keys", note: describeAnswer(ranked), isPartial: ranked.partial },
       createOmissionNote(ranked),
+      typeof changes === "object" &&
+        changes.baseline.uncovered &&
+        createParagraph(`Change compares with a baseline of only ${formatLength(changes.baseline)}.`),
       canExport && createExportButton(context, ranked),
       ...createResultTable(ranked, columns),
     ),

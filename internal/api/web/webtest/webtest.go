@@ -157,7 +157,7 @@ func (p *Tab) ClickLink(text string) {
 // SelectOption chooses value in the list with the given name.
 func (p *Tab) SelectOption(name, value string) {
 	p.t.Helper()
-	p.Expect(fmt.Sprintf(`((select) => select && (select.value = %q, select.value === %[1]q) && select.dispatchEvent(new Event("change")))(document.querySelector("select[name=%s]"))`, value, name))
+	p.Expect(fmt.Sprintf(`((select) => select && (select.value = %q, select.value === %[1]q) && select.dispatchEvent(new Event("change", {bubbles: true})))(document.querySelector("select[name=%s]"))`, value, name))
 }
 
 // Open navigates within the page to a query string, and waits until its view has loaded.
