@@ -262,7 +262,7 @@ paths:
     get:
       operationId: getSteps
       summary: Stream the keys of any dimension, step by step
-      description: It needs `start`. A failure after the reply has started aborts the connection. To resume, send the last step's `end` as `start`, its `export_end` as `end`, and `resumed`.
+      description: It needs `start`. A failure after the reply has started aborts the connection. HTTP/1.0 cannot show that, so it gets CSV only whole, and of at most 32 MiB. To resume, send the last step's `end` as `start`, its `export_end` as `end`, and `resumed`.
       parameters:
         - {name: dimension, in: query, description: It defaults to customer., schema: {$ref: "#/components/schemas/Dimension"}}
         - {name: step, in: query, description: "A multiple of 10s that divides a day, or 1d or 1mo in the billing time zone. The default is one step.", schema: {type: string}}
@@ -1244,6 +1244,7 @@ components:
         period: {$ref: "#/components/schemas/Bounded"}
         baseline: {$ref: "#/components/schemas/Bounded"}
         unknown_key: {type: boolean}
+        no_covered_edge: {type: boolean, description: "One of the periods has no covered edge that can have the key. Its 0 and the difference then say nothing."}
     Bounded:
       type: object
       required: [estimate, lower, upper]
@@ -1303,9 +1304,15 @@ components:
     Percentiles:
       description: "`gap_count` of the `step_count` samples lack an edge, have a conflict or have expired. Unless `upper_allows_for_gaps`, upper bounds hold only for the counted traffic."
       type: object
-      required: [start, end, direction, dimension, measure, confidence, percentile, rule, step_seconds, step_count, gap_count, partial, upper_allows_for_gaps, covered_ids, covered_share, results]
+      required: [scope, start, end, direction, dimension, measure, confidence, percentile, rule, step_seconds, step_count, gap_count, partial, upper_allows_for_gaps, covered_ids, covered_share, results]
       properties:
         restricted: {type: boolean, description: "The token is for one customer. Totals and counts of edges are 0, and shares are 1, or 0 if partial."}
+        layer: {type: string, description: Absent for the default layer.}
+        scope: {$ref: "#/components/schemas/Scope"}
+        region: {type: string}
+        edge: {type: string}
+        labels: {$ref: "#/components/schemas/Labels"}
+        filters: {type: object, additionalProperties: {type: string}}
         dimension: {$ref: "#/components/schemas/Dimension"}
         covered_ids: {$ref: "#/components/schemas/CoveredIDs"}
         start: {$ref: "#/components/schemas/Time"}

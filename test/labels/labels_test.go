@@ -359,6 +359,24 @@ func TestTotalExcludesTheInterfacesThatAFilterOmits(t *testing.T) {
 	})
 }
 
+func TestMissingEdgeHasAnUnknownLoadUnderAFilterOfInterfaces(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3*time.Minute)
+		f.hosts[0].Stop()
+		time.Sleep(3 * time.Minute)
+		for text, expected := range map[string]bool{
+			"label=provider=lumen&pull=true": true, "label=provider=lumen&source=rows": true, "region=fra&interface=eth0&source=rows": true,
+			"label=continent=europe&source=rows": false, "edge=fra-1&interface=eth0&source=rows": false,
+		} {
+			answer := must(f.Admin().QueryParameters(t.Context(), must(url.ParseQuery("dimension=dst_port&start=5m&end=90s&"+text))))
+			if !answer.Partial || answer.Coverage.IsLoadUnknown != expected {
+				t.Errorf("%s has the coverage %+v, expected a partial one with load_unknown=%t", text, answer.Coverage, expected)
+			}
+		}
+	})
+}
+
 func TestPulledSeriesTotalHasOnlySelectedInterfaces(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {

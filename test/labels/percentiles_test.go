@@ -5,12 +5,18 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/api/display"
 	"github.com/rivermark/sketchmon/internal/api/report"
+	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 func indexResults(percentiles *report.Percentiles) map[string]report.PercentileResult {
@@ -41,6 +47,51 @@ func TestPercentilesOfAllCustomersEqualThoseOfEach(t *testing.T) {
 			if !isPartial {
 				f.hosts[3].Stop()
 				time.Sleep(5 * time.Minute)
+			}
+		}
+	})
+}
+
+func TestPercentilesStateTheirScopeAndTheTimeThatHasNotEnded(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 11*time.Minute)
+		parameters := url.Values{"start": {"1d"}, "end": {time.Now().Add(24 * time.Hour).UTC().Format(time.RFC3339)}}
+		all, total := must(f.Admin().ComputeAllPercentiles(t.Context(), parameters)), must(f.Admin().ComputePercentiles(t.Context(), parameters))
+		if !slices.Equal(all.Uncovered, total.Uncovered) || total.Uncovered[len(total.Uncovered)-1].Reason != query.PeriodNotEnded {
+			t.Errorf("all customers have the uncovered time %v, expected %v, which has not ended", all.Uncovered, total.Uncovered)
+		}
+		link := must(f.Admin().ComputePercentiles(t.Context(), must(url.ParseQuery("start=1d&edge=fra-1&interface=eth0&label=provider=lumen"))))
+		for _, format := range []display.Format{display.Table, display.CSV} {
+			var output strings.Builder
+			printer := display.Printer{Output: &output, Format: format}
+			testkit.RequireNoError(t, printer.Print(display.NewPercentiles(link, time.Now())))
+			if expected := "edge fra-1, provider=lumen, interface eth0"; !strings.Contains(output.String(), expected) {
+				t.Errorf("the percentile is %s, expected the scope %q", &output, expected)
+			}
+		}
+	})
+}
+
+func TestPercentileOfASampledLinkHasTheBoundsOfItsPackets(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := &fleet{Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 1}), t: t}
+		host := f.NewHost("switch")
+		host.ListFlows = func(epoch traffic.Epoch, direction traffic.Direction) []testcluster.Flow {
+			return listFlows(0, epoch, direction)
+		}
+		host.EditTotals = func(_ traffic.Epoch, totals *meter.Totals) {
+			totals.IsByteCountEstimated, totals.MaxPacketBytes = true, 65535
+		}
+		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "fra"}))
+		host.Start()
+		time.Sleep(11 * time.Minute)
+		f.setLabels("", "switch", "eth0", "provider", "lumen")
+		for _, scope := range []string{"edge=switch&interface=eth0", "label=provider=lumen"} {
+			result := must(f.Admin().ComputePercentiles(t.Context(), must(url.ParseQuery("start=5m&measure=bytes&"+scope)))).Results[0]
+			if result.IsBelowResolution || result.Key != "" || result.Lower == result.Upper || result.Lower < 0.9*result.Estimate {
+				t.Errorf("%s has %+v, expected a resolved estimate within 10%%", scope, result)
 			}
 		}
 	})

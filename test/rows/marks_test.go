@@ -178,3 +178,18 @@ func TestExportNamesAnUnreachableShard(t *testing.T) {
 		}
 	})
 }
+
+func TestExportOfRegionsIsPartialWhileAHostCanJoinAnUnreachableShard(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w := startWorld(t, 0)
+		// Shard 1 then has the fewest edges, and gets the token's region.
+		testkit.RequireNoError(t, w.NewHost("c").Enroll(api.NewEdge{Region: "lon", Shard: new(0)}))
+		testkit.RequireNoError(t, w.CreateJoinToken("burst", "burst", time.Hour))
+		w.waitUntilEpoch(w.first + 9)
+		w.StopShard(1)
+		if coverage := w.exportFiles(t.TempDir(), w.formatMinute("region=ams,burst")); !coverage.Partial || !coverage.IsRosterUnconfirmed {
+			t.Errorf("the coverage is %+v, expected an unconfirmed roster", coverage)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"mime"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -84,7 +85,7 @@ type call struct {
 	timeout time.Duration
 	// baseVersion is the value of api.BaseVersionHeader, or empty.
 	baseVersion string
-	// output, unless nil, gets a reply that is a Parquet file, without a time limit.
+	// output, unless nil, gets a reply that is a Parquet file or JSON lines, for as long as the coordinator responds.
 	output io.Writer
 }
 
@@ -176,8 +177,8 @@ func limitPhases(ctx context.Context, timeout time.Duration) (context.Context, *
 	return httptrace.WithClientTrace(ctx, trace), timer, func() { timer.Stop(); cancel(nil) }
 }
 
-func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, error) {
-	ctx, timer, cancel := limitPhases(ctx, call.timeout+timeoutMargin)
+func (c *Client) send(callerContext context.Context, call call, baseURL string) ([]byte, error) {
+	ctx, timer, cancel := limitPhases(callerContext, call.timeout+timeoutMargin)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, call.method,
 		strings.TrimSuffix(baseURL, "/")+api.BasePath+call.path, bytes.NewReader(call.body))
@@ -202,10 +203,7 @@ func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, e
 	contentType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
 	if call.output != nil && (contentType == api.ParquetContentType || contentType == api.JSONLinesContentType) && response.StatusCode == http.StatusOK {
 		timer.Stop()
-		if _, err := io.Copy(call.output, response.Body); err != nil {
-			return nil, fmt.Errorf("%w: %w", errInterrupted, err)
-		}
-		return nil, nil
+		return nil, c.copyStream(callerContext, call.output, response.Body, baseURL, cancel)
 	}
 	body, err := io.ReadAll(response.Body)
 	problem := new(errortype.Problem)
@@ -216,6 +214,9 @@ func (c *Client) send(ctx context.Context, call call, baseURL string) ([]byte, e
 		return body, nil
 	case contentType == errortype.ProblemContentType && json.Unmarshal(body, problem) == nil && problem.Status == response.StatusCode:
 		return nil, problem
+	// A proxy refuses these for the size of the request, so the coordinators behind it are not unreachable.
+	case slices.Contains([]int{http.StatusRequestEntityTooLarge, http.StatusRequestURITooLong, http.StatusRequestHeaderFieldsTooLarge}, response.StatusCode):
+		return nil, errortype.NewProblem(response.StatusCode, "a proxy before %s refused the request with %s; raise its limit", httpurl.Redact(baseURL), response.Status)
 	default:
 		return nil, fmt.Errorf("the response %s is not a coordinator's, and may be a proxy's: %.200q", response.Status, body)
 	}

@@ -72,21 +72,25 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 	addResult := func(result query.Result, scope, label string, isPartial bool, coveredCount, expectedCount int, note string) {
 		// Without a target, there is no verdict.
 		meetsTarget := chooseText(answer.Target != nil, fmt.Sprint(result.MeetsTarget))
-		addRecord([]any{result.Key, result.Estimate, result.Lower, result.Upper, meetsTarget},
+		isUncovered := result.HasNoCoveredEdge
+		addRecord(append([]any{result.Key}, blankCells(isUncovered, result.Estimate, result.Lower, result.Upper, meetsTarget)...),
 			scope, isPartial, coveredCount, expectedCount, result.IsBelowResolution, result.IsUnknown)
 		if format != Table {
 			return
 		}
-		row := append([]string{label}, formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(answer.Measure, answer.Start, answer.End), isPartial)...)
-		rows = append(rows, append(row, formatShare(result, answer, filteredTotal), humanize.Commaf(result.Estimate), note))
+		cells := append(formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(answer.Measure, answer.Start, answer.End), isPartial),
+			formatShare(result, answer, filteredTotal), humanize.Commaf(result.Estimate))
+		rows = append(rows, slices.Concat([]string{label}, dashCells(isUncovered, cells...), []string{note}))
 	}
 	for index, result := range answer.Results {
-		note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(result.HasNoCoveredEdge, "unknown: no covered edge"), chooseText(result.IsBelowResolution, noiseNote),
+		note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(result.HasNoCoveredEdge, uncoveredKeyNote), chooseText(result.IsBelowResolution, noiseNote),
 			chooseText(answer.Target != nil && !result.MeetsTarget, "misses target"))
 		addResult(result, scope, query.FormatNamedKey(result.Key, result.Name), answer.Partial, answer.Coverage.CoveredCount, answer.Coverage.ExpectedCount, note)
 		for _, region := range answer.Regions {
 			if index < len(region.Results) {
-				addResult(region.Results[index], "region "+region.Region, "  "+region.Region,
+				regional := region.Results[index]
+				regional.HasNoCoveredEdge = region.Partial && region.CoveredCount == 0 && regional.Estimate == 0
+				addResult(regional, "region "+region.Region, "  "+region.Region,
 					region.Partial, region.CoveredCount, region.ExpectedCount, chooseText(region.Partial, "PARTIAL"))
 			}
 		}
@@ -105,6 +109,24 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 		d.addLine("")
 		d.addLine("The count sketch ranks only its candidate keys, so this list may omit some.")
 	}
+}
+
+const uncoveredKeyNote = "unknown: no covered edge"
+
+// blankCells returns cells of CSV, or if isUnknown as many empty ones, so that an unknown count does not read as 0.
+func blankCells(isUnknown bool, cells ...any) []any {
+	if isUnknown {
+		return slices.Repeat([]any{""}, len(cells))
+	}
+	return cells
+}
+
+// dashCells is blankCells for a table.
+func dashCells(isUnknown bool, cells ...string) []string {
+	if isUnknown {
+		return slices.Repeat([]string{"-"}, len(cells))
+	}
+	return cells
 }
 
 // formatScope returns text such as "region fra, customer acme".

@@ -43,13 +43,14 @@ func NewChanges(changes *report.Changes, now time.Time) *Document {
 	factor := computeRateFactor(changes.Measure, period.Start, period.End)
 	var rows [][]string
 	for _, change := range changes.Results {
-		d.addRecord(slices.Concat([]any{change.Key, change.Estimate, change.Lower, change.Upper, change.Trend, change.Period.Estimate, change.Baseline.Estimate},
-			commonCells, []any{change.IsUnknown})...)
-		rows = append(rows, []string{
-			query.FormatNamedKey(change.Key, change.Name), formatQuantity(change.Baseline.Estimate*factor, ""), formatQuantity(change.Period.Estimate*factor, ""),
-			formatSigned(change.Estimate*factor, math.Round), formatSigned(change.Lower*factor, math.Floor), formatSigned(change.Upper*factor, math.Ceil),
-			cmp.Or(chooseText(change.IsUnknown, unknownKeyNote), string(change.Trend)),
-		})
+		isUncovered := change.HasNoCoveredEdge
+		lacksPeriod, lacksBaseline := isUncovered && change.Period.Estimate == 0, isUncovered && change.Baseline.Estimate == 0
+		d.addRecord(slices.Concat([]any{change.Key}, blankCells(isUncovered, change.Estimate, change.Lower, change.Upper), []any{change.Trend},
+			blankCells(lacksPeriod, change.Period.Estimate), blankCells(lacksBaseline, change.Baseline.Estimate), commonCells, []any{change.IsUnknown})...)
+		rows = append(rows, slices.Concat([]string{query.FormatNamedKey(change.Key, change.Name)},
+			dashCells(lacksBaseline, formatQuantity(change.Baseline.Estimate*factor, "")), dashCells(lacksPeriod, formatQuantity(change.Period.Estimate*factor, "")),
+			dashCells(isUncovered, formatSigned(change.Estimate*factor, math.Round), formatSigned(change.Lower*factor, math.Floor), formatSigned(change.Upper*factor, math.Ceil)),
+			[]string{cmp.Or(chooseText(change.IsUnknown, unknownKeyNote), chooseText(isUncovered, uncoveredKeyNote), string(change.Trend))}))
 	}
 	d.addTable([]string{strings.ToUpper(changes.Dimension.String()), ">BASELINE", listIntervalHeaders(changes.Measure)[0], ">CHANGE", ">LOWER", ">UPPER", ""}, rows)
 	if changes.MaxOmittedDifference > 0 {
@@ -73,7 +74,8 @@ func NewPercentiles(percentiles *report.Percentiles, now time.Time) *Document {
 	step := time.Duration(percentiles.StepSeconds) * time.Second
 	d.addLine("Percentile %d, by nearest rank, of %s five-minute averages of %s: %s",
 		percentiles.Percentile, formatCount(percentiles.StepCount), percentiles.Direction, formatPeriod(percentiles.Start, percentiles.End, now))
-	d.addLine("Bounds hold the true percentile with %s confidence.", formatPercent(percentiles.Confidence))
+	scope := formatScope(percentiles.Layer, percentiles.Scope, percentiles.Region+percentiles.Edge, percentiles.Labels, percentiles.Filters)
+	d.addLine("Scope: %s. Bounds hold the true percentile with %s confidence.", scope, formatPercent(percentiles.Confidence))
 	if percentiles.Partial && percentiles.IsRestricted {
 		d.addLine("%s %s of the averages have gaps.", restrictedGapNote, formatCount(percentiles.GapCount))
 	} else if percentiles.Partial {
@@ -98,17 +100,20 @@ func NewPercentiles(percentiles *report.Percentiles, now time.Time) *Document {
 	unit := strings.ToLower(strings.TrimPrefix(headers[0], ">"))
 	factor := computeRateFactor(percentiles.Measure, percentiles.Start, percentiles.Start.Add(step))
 	d.addRecord("key", "estimate", "lower", "upper", "unit", "percentile", "direction", "start", "end",
-		"step_count", "gap_count", "partial", "upper_allows_for_gaps", "covered_share", "uncovered", "load_unknown", "below_resolution", "dropped")
+		"step_count", "gap_count", "partial", "upper_allows_for_gaps", "covered_share", "uncovered", "load_unknown", "below_resolution", "dropped", "scope")
 	var rows [][]string
 	for _, result := range percentiles.Results {
-		d.addRecord(result.Key, result.Estimate*factor, result.Lower*factor, result.Upper*factor, unit, percentiles.Percentile, percentiles.Direction,
+		d.addRecord(slices.Concat([]any{result.Key}, blankCells(result.HasNoCoveredEdge, result.Estimate*factor, result.Lower*factor, result.Upper*factor), []any{
+			unit, percentiles.Percentile, percentiles.Direction,
 			percentiles.Start.Format(time.RFC3339), percentiles.End.Format(time.RFC3339), percentiles.StepCount, percentiles.GapCount,
 			percentiles.Partial, percentiles.DoesUpperAllowForGaps, percentiles.CoveredShare, formatPeriods(percentiles.Uncovered), percentiles.IsLoadUnknown,
-			result.IsBelowResolution, result.IsDropped)
-		rows = append(rows, slices.Concat([]string{cmp.Or(query.FormatNamedKey(result.Key, result.Name), "(all traffic)")},
-			formatInterval(result.Estimate, result.Lower, result.Upper, factor, percentiles.Partial),
+			result.IsBelowResolution, result.IsDropped, scope,
+		})...)
+		rows = append(rows, slices.Concat([]string{cmp.Or(query.FormatNamedKey(result.Key, result.Name), "(whole scope)")},
+			dashCells(result.HasNoCoveredEdge, formatInterval(result.Estimate, result.Lower, result.Upper, factor, percentiles.Partial)...),
 			[]string{chooseText(!result.At.IsZero(), result.At.Format(time.DateTime)),
-				cmp.Or(chooseText(result.IsDropped, "dropped from the map for a part of the period"), chooseText(result.IsBelowResolution, "peaks "+noiseNote))}))
+				cmp.Or(chooseText(result.IsDropped, "dropped from the map for a part of the period"), chooseText(result.HasNoCoveredEdge, uncoveredKeyNote),
+					chooseText(result.IsBelowResolution, "peaks "+noiseNote))}))
 	}
 	d.addTable(slices.Concat([]string{strings.ToUpper(percentiles.Dimension.String())}, headers, []string{"AT (UTC)", ""}), rows)
 	return d

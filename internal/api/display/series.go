@@ -3,6 +3,7 @@ package display
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,18 +42,14 @@ func NewSeries(series api.Series) *Document {
 			rows = append(rows, buildRow(series.Points[index-1].End.Format(time.DateTime), "", "-", "-", "-", "-", "no data"))
 		}
 		for _, result := range listPointResults(&series, &point) {
-			var estimate, lower, upper, total any = result.Estimate, result.Lower, result.Upper, point.Total
-			if point.CoveredCount == 0 && point.Partial && !series.IsRestricted {
-				estimate = ""
-				lower = ""
-				upper = ""
-				total = "" // A spreadsheet's chart leaves a gap at an empty cell.
-			}
-			d.addRecord(point.Start.Format(time.RFC3339), point.End.Format(time.RFC3339),
-				estimate, lower, upper, point.Partial, point.CoveredCount, point.ExpectedCount, series.Direction,
-				result.Key, series.Dimension, series.Measure, total, result.IsBelowResolution, point.EdgeEpochShare, point.EstimatedTrafficShare, uncovered,
-				point.IsLoadUnknown, result.IsUnknown)
-			cells := formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(series.Measure, point.Start, point.End), point.Partial)
+			// A spreadsheet's chart leaves a gap at an empty cell.
+			lacksTotal := point.CoveredCount == 0 && point.Partial && !series.IsRestricted
+			isUncovered := lacksTotal || result.HasNoCoveredEdge
+			d.addRecord(slices.Concat([]any{point.Start.Format(time.RFC3339), point.End.Format(time.RFC3339)},
+				blankCells(isUncovered, result.Estimate, result.Lower, result.Upper),
+				[]any{point.Partial, point.CoveredCount, point.ExpectedCount, series.Direction, result.Key, series.Dimension, series.Measure}, blankCells(lacksTotal, point.Total),
+				[]any{result.IsBelowResolution, point.EdgeEpochShare, point.EstimatedTrafficShare, uncovered, point.IsLoadUnknown, result.IsUnknown})...)
+			cells := dashCells(isUncovered, formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(series.Measure, point.Start, point.End), point.Partial)...)
 			note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(point.Partial && series.IsRestricted, "PARTIAL"),
 				chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries%s", formatCount(point.CoveredCount), formatCount(point.ExpectedCount),
 					chooseText(point.IsRosterUnconfirmed, ", roster unconfirmed"))),
@@ -75,5 +72,6 @@ func listPointResults(series *api.Series, point *api.Point) []query.Result {
 		Upper:             point.Upper,
 		IsBelowResolution: point.IsBelowResolution,
 		IsUnknown:         point.IsUnknown,
+		HasNoCoveredEdge:  point.HasNoCoveredEdge,
 	}}
 }

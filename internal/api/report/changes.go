@@ -128,6 +128,8 @@ type Change struct {
 	Baseline Bounded `json:"baseline"`
 	// IsUnknown is as in query.Result.
 	IsUnknown bool `json:"unknown_key,omitempty"`
+	// HasNoCoveredEdge is set if either period has it, as in query.Result. The 0 of that period and the difference then say nothing.
+	HasNoCoveredEdge bool `json:"no_covered_edge,omitempty"`
 }
 
 // FindChanges answers request. Without keys, it ranks each period, and counts the union of the largest keys in both.

@@ -129,10 +129,13 @@ func compareCounts(counts answerPair, order Order, limit int) *Changes {
 			Baseline:  roundBounded(scale*earlier.Estimate.Value, interval.Interval{Lower: scale * baselineBounds.Lower, Upper: scale * baselineBounds.Upper}),
 			IsUnknown: period.Results[index].IsUnknown,
 		}
+		change.HasNoCoveredEdge = period.Results[index].HasNoCoveredEdge || baseline.Results[index].HasNoCoveredEdge
 		trendBounds := roundBounded(subtract(index), interval.BoundDifference(current, earlier, scale, trendTailProbability))
-		if trendBounds.Lower > scale*boundUncounted(baseline, change.Key) {
+		switch {
+		case change.HasNoCoveredEdge:
+		case trendBounds.Lower > scale*boundUncounted(baseline, change.Key):
 			change.Trend = TrendRose
-		} else if -trendBounds.Upper > boundUncounted(period, change.Key) {
+		case -trendBounds.Upper > boundUncounted(period, change.Key):
 			change.Trend = TrendFell
 		}
 		changes.Results = append(changes.Results, change)

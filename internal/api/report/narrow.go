@@ -43,3 +43,22 @@ func narrowToKeys(request query.Request) query.Request {
 	}
 	return request
 }
+
+// nameTotalAsKey returns a request for the total of one edge, or of one value of a label, as one for that key. A key's row has the
+// variance of its samples. That of a total assumes the longest packets that an input admits, which is 130 times as much for 500 bytes.
+func nameTotalAsKey(request query.Request) query.Request {
+	if len(request.Keys) > 0 || request.Grouping != "" {
+		return request
+	}
+	attribute, name := traffic.EdgeAttribute, request.Edge
+	for label, values := range request.Labels {
+		if request.Edge == "" && len(request.Labels) == 1 && !strings.Contains(values, ",") {
+			attribute, name = traffic.LabelAttributePrefix+label, values
+		}
+	}
+	if name != "" {
+		request.Dimension, request.Grouping = 0, traffic.Grouping(attribute)
+		request.Keys = []string{request.Grouping.EscapeName(name)}
+	}
+	return request
+}

@@ -31,6 +31,13 @@ const (
 type Percentiles struct {
 	// IsRestricted is as in query.Answer.
 	IsRestricted bool `json:"restricted,omitempty"`
+	// Layer, Scope, Region, Edge, Labels and Filters are those of the request, as in query.Answer.
+	Layer   traffic.Layer                `json:"layer,omitempty"`
+	Scope   string                       `json:"scope"`
+	Region  string                       `json:"region,omitempty"`
+	Edge    string                       `json:"edge,omitempty"`
+	Labels  traffic.LabelFilter          `json:"labels,omitempty"`
+	Filters map[traffic.Dimension]string `json:"filters,omitempty"`
 	// Start and End enclose the samples.
 	Start     time.Time         `json:"start"`
 	End       time.Time         `json:"end"`
@@ -92,7 +99,7 @@ func ComputePercentiles(ctx context.Context, backend api.Backend, request query.
 	if err := CheckCustomers(ctx, backend, request); err != nil {
 		return nil, err
 	}
-	steps, err := readPercentileSteps(ctx, backend, narrowToKeys(request), percentile)
+	steps, err := readPercentileSteps(ctx, backend, request, percentile)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +129,8 @@ type percentileSteps struct {
 }
 
 func readPercentileSteps(ctx context.Context, backend api.Backend, request query.Request, percentile int) (*percentileSteps, error) {
-	dimension := request.NameDimension()
+	requested := request
+	request = nameTotalAsKey(narrowToKeys(request))
 	// Only the totals of edges have the five-minute steps of a region or an edge for months.
 	if len(request.Keys) == 0 && request.Region+request.Edge != "" {
 		request.Grouping = traffic.EdgeAttribute
@@ -148,10 +156,16 @@ func readPercentileSteps(ctx context.Context, backend api.Backend, request query
 	}
 	series.Points = points
 	answer := &Percentiles{
+		Layer:         requested.Layer,
+		Scope:         requested.NameScope(),
+		Region:        requested.FormatRegions(),
+		Edge:          requested.Edge,
+		Labels:        requested.Labels,
+		Filters:       requested.Filters,
 		Start:         points[0].Start.Truncate(percentileStep),
 		End:           points[len(points)-1].End,
 		Direction:     series.Direction,
-		Dimension:     dimension,
+		Dimension:     requested.NameDimension(),
 		Measure:       series.Measure,
 		Confidence:    series.Confidence,
 		Percentile:    percentile,

@@ -11,6 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/report"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
 var allPercentileParameters = []string{"layer", "direction", "measure", "region", "start", "end", "percentile"}
@@ -26,6 +27,7 @@ func (s *server) serveAllPercentiles(w http.ResponseWriter, r *http.Request, par
 	if request.HasSubset() {
 		return newBadRequest("the percentiles of all customers take one region, not %q", request.FormatRegions())
 	}
+	requestedEnd := request.End
 	// The first batch waits for the epoch before an exact end that is about to be counted.
 	if newest := s.Backend.ChooseDefaultEpoch(); !request.IsEndExact || request.End.After((newest + 1).End()) {
 		request.End = slices.MinFunc([]time.Time{request.End, newest.End()}, time.Time.Compare)
@@ -42,6 +44,7 @@ func (s *server) serveAllPercentiles(w http.ResponseWriter, r *http.Request, par
 			isStarted = true
 			w.Header().Set("Content-Type", api.JSONLinesContentType)
 		}
+		batch.Uncovered = batch.Uncovered.Append(request.End, requestedEnd.Truncate(time.Duration(batch.StepSeconds)*time.Second), query.PeriodNotEnded)
 		return cmp.Or(api.WriteJSON(w, batch), controller.Flush())
 	})
 	if err != nil && isStarted {

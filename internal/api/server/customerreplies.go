@@ -74,9 +74,10 @@ func restrictSeries(ctx context.Context, s api.Series) api.Series {
 	return restricted
 }
 
-func restrictPercentiles(_ context.Context, p *report.Percentiles) *report.Percentiles {
+func restrictPercentiles(ctx context.Context, p *report.Percentiles) *report.Percentiles {
 	restricted := &report.Percentiles{
-		IsRestricted: true, Start: p.Start, End: p.End, Direction: p.Direction, Dimension: p.Dimension, Measure: p.Measure, Confidence: p.Confidence,
+		IsRestricted: true, Layer: p.Layer, Scope: p.Scope, Filters: addCustomerFilter(ctx, p.Filters),
+		Start: p.Start, End: p.End, Direction: p.Direction, Dimension: p.Dimension, Measure: p.Measure, Confidence: p.Confidence,
 		Percentile: p.Percentile, Rule: p.Rule, StepSeconds: p.StepSeconds, StepCount: p.StepCount, GapCount: p.GapCount,
 		Partial: p.Partial, DoesUpperAllowForGaps: p.DoesUpperAllowForGaps, CoveredShare: restrictShare(p.Partial), Uncovered: p.Uncovered,
 	}

@@ -109,6 +109,12 @@ func (s *server) restrictError(err error) error {
 	if problem.Status == http.StatusInternalServerError {
 		s.Logger.Error("a customer's request failed", "error", err)
 	}
+	return hideDetail(err)
+}
+
+// hideDetail returns the problem of err without its cause.
+func hideDetail(err error) error {
+	problem := errortype.ConvertError(err)
 	problem.Detail = strings.ToLower(problem.Title) + "; repeat the request later"
 	return problem
 }

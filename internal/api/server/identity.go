@@ -56,6 +56,8 @@ func (g *guard) authenticate(r *http.Request, required role) (identity, error) {
 	}
 	named, exists, err := g.findNamedToken(r, token)
 	switch {
+	case err != nil && (!exists || named.Customer != "" || named.State != api.TokenUsable):
+		return identity{}, hideDetail(err)
 	case err != nil:
 		return identity{}, err
 	case !exists:

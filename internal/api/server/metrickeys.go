@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -82,10 +83,17 @@ func listKeySelections(requested []keySelection, pushed []traffic.Dimension, wat
 	return append(selections, requested...)
 }
 
-// buildRequest returns the query of s in the epoch and the direction of newest. A scrape must not make the edges count.
-func (s keySelection) buildRequest(newest *query.Answer, measure traffic.Measure) query.Request {
-	return query.Request{
+// buildRequests returns the queries of s in the epoch and the direction of newest. A scrape must not make the edges count.
+func (s keySelection) buildRequests(newest *query.Answer, measure traffic.Measure) (requests []query.Request) {
+	request := query.Request{
 		Epoch: &newest.Epoch, Direction: newest.Direction, Dimension: s.dimension.Dimension, Grouping: s.dimension.Grouping,
-		Measure: measure, Keys: s.keys, Limit: max(s.topCount, 1), OmitMissing: true, IsPushedOnly: s.isRequested,
+		Measure: measure, Limit: max(s.topCount, 1), OmitMissing: true, IsPushedOnly: s.isRequested,
 	}
+	if len(s.keys) == 0 {
+		return []query.Request{request}
+	}
+	for request.Keys = range slices.Chunk(s.keys, query.MaxKeyCount) {
+		requests = append(requests, request)
+	}
+	return requests
 }

@@ -1,11 +1,16 @@
 package server_test
 
 import (
+	"fmt"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/rivermark/sketchmon/internal/api/apitest"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
 func TestScrapeParametersSelectTheKeys(t *testing.T) {
@@ -32,6 +37,47 @@ func TestScrapeParametersSelectTheKeys(t *testing.T) {
 	} {
 		if status, body := caller.Call(t, http.MethodGet, "/metrics?"+parameters, ""); status != http.StatusBadRequest || !strings.Contains(string(body), expected) {
 			t.Errorf("%s has status %d and %.200s, expected 400 and %q", parameters, status, body, expected)
+		}
+	}
+}
+
+func scrapeText(t *testing.T, caller *apitest.Caller, parameters string) string {
+	status, body := caller.Call(t, http.MethodGet, "/metrics?"+parameters, "")
+	if status != http.StatusOK {
+		t.Fatalf("the scrape has status %d: %.200s", status, body)
+	}
+	return string(body)
+}
+
+func TestScrapeHasAsManyKeysOfOneDimensionAsItsLimit(t *testing.T) {
+	_, caller := startServer(t)
+	parameters := url.Values{}
+	for port := range 2000 {
+		parameters.Add("key", fmt.Sprint("dst_port:", port))
+	}
+	if actual := strings.Count(scrapeText(t, caller, parameters.Encode()), `selection="named"} `); actual != 6*2000+1 {
+		t.Errorf("the scrape has %d series of named keys, expected 6 for each of 2000 and their mark", actual)
+	}
+}
+
+func TestPartialSelectionHasNoZeroAndLeavesTheFleetComplete(t *testing.T) {
+	backend, caller := startServer(t)
+	backend.SetCondition(apitest.Condition{NewestEpoch: apitest.LastEpoch, EditAnswer: func(answer *query.Answer) {
+		if answer.Dimension.Grouping != "" {
+			answer.Partial, answer.Total, answer.Results[0] = true, 10, query.Result{Key: answer.Results[0].Key, HasNoCoveredEdge: true}
+		}
+	}})
+	for parameters, selection := range map[string]string{"key=edge:ams-1&key=edge:fra-1": "named", "top=edge:2": "top"} {
+		body := scrapeText(t, caller, parameters)
+		for _, expected := range []string{
+			"sketchmon_answer_partial 0\n", "sketchmon_fleet_packets_per_second 7500\n", `sketchmon_selection_partial{dimension="edge",selection="` + selection + `"} 1`,
+		} {
+			if !strings.Contains(body, expected) {
+				t.Errorf("%s lacks %q", parameters, expected)
+			}
+		}
+		if actual := strings.Count(body, `sketchmon_key_packets_per_second{bound="upper",dimension="edge"`); actual != 1 {
+			t.Errorf("%s has the rates of %d edges, expected only that of the covered one", parameters, actual)
 		}
 	}
 }

@@ -45,7 +45,7 @@ var (
 // directionMetrics describes the answers about one direction.
 type directionMetrics struct {
 	partial, coveredEdges, gapEdges   *prometheus.Desc
-	regionCoveredShare                *prometheus.Desc
+	regionCoveredShare, keysPartial   *prometheus.Desc
 	fleetRates, regionRates, keyRates map[traffic.Measure]*prometheus.Desc
 }
 
@@ -53,6 +53,7 @@ func newDirectionMetrics(prefix string) directionMetrics {
 	keyLabels := []string{"selection", "dimension", "key", "bound"}
 	return directionMetrics{
 		partial:      newDescription(prefix+"answer_partial", "1 if an edge is missing or degraded in the newest epoch, so that rates may be short."),
+		keysPartial:  newDescription(prefix+"selection_partial", "1 if the key_ rates of a selection and dimension may be short, or are absent.", "selection", "dimension"),
 		coveredEdges: newDescription(prefix+"answer_covered_edges", "Edges counted in the newest epoch."),
 		gapEdges:     newDescription(prefix+"answer_gap_edges", "Edges that are missing or degraded in the newest epoch.", "reason"),
 		fleetRates: map[traffic.Measure]*prometheus.Desc{
@@ -210,30 +211,50 @@ func (c clusterCollector) writeDirection(ctx context.Context, w gaugeWriter, dim
 			watchedKeys[watch.Dimension] = append(watchedKeys[watch.Dimension], watch.Key)
 		}
 	}
-	for measure, description := range metrics.keyRates {
-		var total *float64
-		for _, selection := range listKeySelections(c.requested, dimensions, watchedKeys) {
-			answer, err := c.Backend.Query(ctx, selection.buildRequest(newest, measure))
-			if selection.isRequested && errors.Is(err, query.ErrBadRequest) && !errors.Is(err, query.ErrEmptyScope) {
-				*c.refusal = fmt.Errorf("the keys of %s cannot be scraped: %w", selection.dimension, err)
-			}
-			if isPartial = isPartial || err != nil || answer.Partial; err != nil || answer.Partial && answer.Coverage.CoveredCount == 0 {
-				continue // Without a covered edge, a rate is unknown and must not read as 0.
-			}
-			if selection.topCount+len(selection.keys) > 0 {
-				writeResults(w, description, selection.label, answer)
-			}
-			if total == nil || answer.Total > *total {
-				total = &answer.Total
-			}
+	for measure, description := range metrics.fleetRates {
+		fleet := newest
+		if measure != newest.Measure {
+			fleet, err = c.probeEpoch(ctx, query.Request{Epoch: &newest.Epoch, Direction: newest.Direction, Measure: measure, OmitMissing: true})
+			isPartial = isPartial || err != nil
 		}
-		if total != nil {
-			w.write(metrics.fleetRates[measure], *total/traffic.EpochDuration.Seconds())
+		if fleet != nil && hasCoveredEdge(fleet) {
+			w.write(description, fleet.Total/traffic.EpochDuration.Seconds())
 		}
+	}
+	for _, selection := range listKeySelections(c.requested, dimensions, watchedKeys) {
+		isSelectionPartial := c.writeSelection(ctx, w, selection, newest)
+		w.write(metrics.keysPartial, convertBool(isSelectionPartial), selection.label, selection.dimension.String())
+		// A requested dimension can lack edges for good, such as those without interfaces.
+		isPartial = isPartial || isSelectionPartial && !selection.isRequested
 	}
 	w.write(metrics.partial, convertBool(isPartial))
 	metrics.writeCoverage(w, newest)
 	c.writeRegions(ctx, w, newest)
+}
+
+// hasCoveredEdge reports whether the rates of answer are known. Otherwise they must not read as 0.
+func hasCoveredEdge(answer *query.Answer) bool {
+	return !answer.Partial || answer.Coverage.CoveredCount > 0
+}
+
+// writeSelection writes the rates of selection in the epoch and the direction of newest, and reports whether any is partial or absent.
+func (c clusterCollector) writeSelection(ctx context.Context, w gaugeWriter, selection keySelection, newest *query.Answer) (isPartial bool) {
+	for measure, description := range answerMetrics[newest.Direction].keyRates {
+		var results []query.Result
+		for _, request := range selection.buildRequests(newest, measure) {
+			answer, err := c.Backend.Query(ctx, request)
+			if selection.isRequested && errors.Is(err, query.ErrBadRequest) && !errors.Is(err, query.ErrEmptyScope) {
+				*c.refusal = fmt.Errorf("the keys of %s cannot be scraped: %w", selection.dimension, err)
+			}
+			if isPartial = isPartial || err != nil || answer.Partial; err == nil && hasCoveredEdge(answer) {
+				results = append(results, answer.Results...)
+			}
+		}
+		if selection.topCount+len(selection.keys) > 0 {
+			writeResults(w, description, selection, results)
+		}
+	}
+	return isPartial
 }
 
 // writeRegions writes no rate for a region without a covered edge, so that it does not read as 0.
@@ -261,18 +282,18 @@ func (c clusterCollector) writeRegions(ctx context.Context, w gaugeWriter, newes
 	}
 }
 
-func writeResults(w gaugeWriter, description *prometheus.Desc, selection string, answer *query.Answer) {
+func writeResults(w gaugeWriter, description *prometheus.Desc, selection keySelection, results []query.Result) {
 	// Two watches can spell one key differently, and a repeated series would fail the scrape.
 	isWritten := map[string]bool{}
-	for _, result := range answer.Results {
+	for _, result := range results {
 		key := strings.ToValidUTF8(result.Key, "\uFFFD")
-		// Nothing has counted a customer that is not in the map, so its rate must not read as 0.
-		if isWritten[key] || result.IsUnknown {
+		// Nothing has counted a customer that is not in the map, or a key without a covered edge, so its rate must not read as 0.
+		if isWritten[key] || result.IsUnknown || result.HasNoCoveredEdge {
 			continue
 		}
 		isWritten[key] = true
 		for bound, count := range map[string]float64{"estimate": result.Estimate, "lower": result.Lower, "upper": result.Upper} {
-			w.write(description, count/traffic.EpochDuration.Seconds(), selection, answer.Dimension.String(), key, bound)
+			w.write(description, count/traffic.EpochDuration.Seconds(), selection.label, selection.dimension.String(), key, bound)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -55,7 +56,14 @@ func (s *server) resolveStepExport(ctx context.Context, parameters url.Values) (
 func (s *server) serveSteps(w http.ResponseWriter, r *http.Request, parameters url.Values) error {
 	format := stepexport.Format(cmp.Or(parameters.Get("format"), string(stepexport.JSON)))
 	w = newStallWriter(w, func() bool { return hasQueueWaiter(r.Context()) || s.Memory.Exports.HasWaiter() })
-	writer, err := stepexport.NewWriter(w, format)
+	// HTTP/1.0, which nginx speaks to its upstream by default, cannot tell an aborted body from a whole one. Only CSV has no end marker.
+	isBuffered := format == stepexport.CSV && !r.ProtoAtLeast(1, 1)
+	var output io.Writer = w
+	var buffer exportBuffer
+	if isBuffered {
+		output = &buffer
+	}
+	writer, err := stepexport.NewWriter(output, format)
 	if err != nil {
 		return err
 	}
@@ -65,6 +73,9 @@ func (s *server) serveSteps(w http.ResponseWriter, r *http.Request, parameters u
 	if err != nil {
 		return err
 	}
+	reply := newReply(r.Context())
+	defer reply.release()
+	disposition := `attachment; filename="export.` + string(format) + `"`
 	queueErr := runInQueue(r.Context(), func() {
 		if request.Dimension == traffic.Customer {
 			var release func()
@@ -75,23 +86,44 @@ func (s *server) serveSteps(w http.ResponseWriter, r *http.Request, parameters u
 		}
 		controller, isStarted := http.NewResponseController(w), false
 		err = stepexport.CountSteps(r.Context(), s.Backend, request, func(step *stepexport.Step) error {
+			if isBuffered {
+				return writer.WriteStep(restrictStep(r.Context(), step))
+			}
 			_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 			if !isStarted {
 				isStarted = true
 				w.Header().Set("Content-Type", stepexport.ContentTypes[format])
-				w.Header().Set("Content-Disposition", `attachment; filename="export.`+string(format)+`"`)
+				w.Header().Set("Content-Disposition", disposition)
 			}
 			return cmp.Or(writer.WriteStep(restrictStep(r.Context(), step)), controller.Flush())
 		})
 		if err == nil {
-			err = writer.Close()
+			err = cmp.Or(writer.Close(), reply.reserve(r.Context(), buffer.body))
 		}
 		if err != nil && isStarted {
 			s.Logger.Warn("export by steps aborted", "error", err)
 			panic(http.ErrAbortHandler)
 		}
 	})
-	return cmp.Or(queueErr, err)
+	if err = cmp.Or(queueErr, err); err == nil && isBuffered {
+		w.Header().Set("Content-Disposition", disposition)
+		writeBody(reply.wrapWriter(w), http.StatusOK, stepexport.ContentTypes[format], buffer.body)
+	}
+	return err
+}
+
+// maxBufferedExportBytes limits an export that is sent only once it is whole.
+const maxBufferedExportBytes = 32 << 20
+
+// exportBuffer holds up to maxBufferedExportBytes.
+type exportBuffer struct{ body []byte }
+
+func (b *exportBuffer) Write(data []byte) (int, error) {
+	if len(b.body)+len(data) > maxBufferedExportBytes {
+		return 0, newBadRequest("a CSV export of over %d bytes needs HTTP/1.1, and this request is HTTP/1.0; in nginx, set proxy_http_version 1.1", maxBufferedExportBytes)
+	}
+	b.body = append(b.body, data...)
+	return len(data), nil
 }
 
 // reserveExports waits for the memory of exportCount counts of every customer. That is from 1 to maxExportCount, as many as the pool holds.

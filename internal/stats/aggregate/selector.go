@@ -231,6 +231,12 @@ func (s *Selector) FilterInterfaces(edge *traffic.Edge) (values []uint32, isExcl
 	return slices.Compact(values), isExclusion
 }
 
+// ExcludesInterface reports whether edge can have traffic that is not selected.
+func (s *Selector) ExcludesInterface(edge *traffic.Edge) bool {
+	values, isExclusion := s.FilterInterfaces(edge)
+	return !isExclusion || len(values) > 0
+}
+
 // SelectsEdge reports whether any traffic of edge can be selected.
 func (s *Selector) SelectsEdge(edge *traffic.Edge) bool {
 	values, isExclusion := s.FilterInterfaces(edge)

@@ -196,6 +196,7 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	}
 	e.refineResults(ctx, p, parts, ranking.Ranking, targets, answer)
 	markUncoveredResults(p, parts, answer)
+	markGuessedShare(p, parts, answer)
 	if p.SplitByRegion {
 		answer.Regions, err = e.splitByRegion(p, parts)
 	}

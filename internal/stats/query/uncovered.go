@@ -33,3 +33,19 @@ func markUncoveredResults(p *plan, parts []*part, answer *Answer) {
 }
 
 func (r *Result) markUncovered() { r.HasNoCoveredEdge, r.MeetsTarget = true, false }
+
+// markGuessedShare sets IsLoadUnknown in an answer that weighs a missing edge against others as a whole, although p selects only some of their
+// interfaces. A quiet edge can have nearly all of the selected traffic. Only the totals table has the loads of interfaces.
+func markGuessedShare(p *plan, parts []*part, answer *Answer) {
+	c, selector := &answer.Coverage, p.Scope.Selector
+	isSampled := p.Pull != nil || p.Rows != nil
+	if !isSampled || selector == nil || selector.Level() < aggregate.InterfaceLevel || c.ExpectedCount == 1 || c.CoveredEdgeEpochCount == c.ExpectedEdgeEpochCount {
+		return
+	}
+	for _, part := range parts {
+		edges := part.shard.Roster().ListEdges(p.Scope)
+		for index := 0; index < len(edges) && !c.IsLoadUnknown; index++ {
+			c.IsLoadUnknown = selector.ExcludesInterface(&edges[index])
+		}
+	}
+}

@@ -81,7 +81,8 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	if !hasEdges && request.HasSubset() {
 		return nil, query.NewBadRequest("no edge has the requested regions and labels")
 	}
-	isUnconfirmed, unmapped := answer.Coverage.IsRosterUnconfirmed || request.AreLabelsUnconfirmed, answer.Coverage.UnmappedCustomers
+	// An unreachable shard that has no enrolled edge of a subset is not read, and may have a host that has joined.
+	isUnconfirmed, unmapped := answer.Coverage.IsRosterUnconfirmed || answer.MayLackJoins || request.AreLabelsUnconfirmed, answer.Coverage.UnmappedCustomers
 	return &api.SampleCoverage{
 		Timing: answer.Timing, Start: answer.Start, End: answer.End, Uncovered: answer.Uncovered, IsRosterUnconfirmed: isUnconfirmed, UnmappedCustomers: unmapped,
 		Partial: len(gaps) > 0 || isUnconfirmed || len(unmapped) > 0 || answer.Uncovered.HasExpired(), Gaps: r.joinGaps(gaps),

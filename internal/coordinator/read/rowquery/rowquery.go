@@ -80,9 +80,7 @@ func (r *Reader) describeScope(state *store.State, roster *aggregate.Roster, sco
 				described.InterfaceReaders = roaring.New()
 			}
 			described.InterfaceReaders.Add(uint32(record.ID))
-			if values, isExclusion := scope.Selector.FilterInterfaces(&record.Edge); !isExclusion || len(values) > 0 {
-				described.ExcludesInterfaces = true
-			}
+			described.ExcludesInterfaces = described.ExcludesInterfaces || scope.Selector.ExcludesInterface(&record.Edge)
 		}
 	}
 	return described
@@ -109,11 +107,14 @@ func (r *Reader) Query(ctx context.Context, state *store.State, roster *aggregat
 		if err != nil {
 			return nil, err
 		}
-		gapLoads, err := selection.ReadGapLoads(ctx, request.Rows.CostShare)
+		gapLoads, isTruncated, err := selection.ReadGapLoads(ctx, request.Rows.CostShare)
 		if err != nil {
 			return nil, err
 		}
 		view := &aggregate.View{Table: count.Table, Coverage: selection.ProveCoverage(roster.Expect(request.Scope), count, gapLoads), Revision: uint64(selection.CountedCount)}
+		if isTruncated {
+			view.Coverage.MarkLoadsGuessed()
+		}
 		reply, err := query.LocalShard{Source: source{request, roster, view, count.Groups}}.Query(ctx, request)
 		if err != nil {
 			return nil, err

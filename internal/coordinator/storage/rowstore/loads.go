@@ -27,8 +27,8 @@ type minuteLoads [samplerow.MinuteEpochCount]coverage.Load
 
 // ReadGapLoads returns coverage.Tally.Loads for the missing edges. Each gap has the load of its edge's last section up to
 // Gap.First, even if that precedes the scope. A gap has none if no section is within loadLookback, or if later gaps have
-// used the limit. costShare is as in Query. ReadGapLoads can fail with ErrDeleted.
-func (s *Selection) ReadGapLoads(ctx context.Context, costShare float64) (map[traffic.EdgeID]coverage.Load, error) {
+// used the limit, which isTruncated reports. costShare is as in Query. ReadGapLoads can fail with ErrDeleted.
+func (s *Selection) ReadGapLoads(ctx context.Context, costShare float64) (_ map[traffic.EdgeID]coverage.Load, isTruncated bool, _ error) {
 	gapsByMinute := map[traffic.Epoch][]Gap{}
 	for _, gap := range s.Gaps {
 		if minute := samplerow.FindMinute(gap.First); !gap.Reason.IsDegradation() {
@@ -44,7 +44,7 @@ func (s *Selection) ReadGapLoads(ctx context.Context, costShare float64) (map[tr
 			delete(gapsByMinute, minute)
 			stored, cost, err := s.readMinuteLoads(ctx, minute, gaps)
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			budget -= cost
 			previous := minute - samplerow.MinuteEpochCount
@@ -61,7 +61,7 @@ func (s *Selection) ReadGapLoads(ctx context.Context, costShare float64) (map[tr
 			}
 		}
 	}
-	return loads, nil
+	return loads, len(gapsByMinute) > 0, nil
 }
 
 // findLast returns the last known load up to maxOffset, which may exceed the minute. l may be nil.

@@ -39,15 +39,28 @@ func TestGapHasTheLoadOfItsEdgeJustBeforeIt(t *testing.T) {
 	})
 	selection, err := Select(t.Context(), f.db, newScope(firstMinute+24, firstMinute+35, complete, Query{Dimension: traffic.Customer}))
 	testkit.RequireNoError(t, err)
-	loads, err := selection.ReadGapLoads(t.Context(), 1)
+	loads, isTruncated, err := selection.ReadGapLoads(t.Context(), 1)
 	testkit.RequireNoError(t, err)
 	actual := map[traffic.EdgeID]coverage.Amount{}
 	for edge, load := range loads {
 		actual[edge] = load[coverage.PacketsIndex]
 	}
 	expected := map[traffic.EdgeID]coverage.Amount{interrupted: {Sum: 75 + 3*71, EpochCount: 4}, stoppedBeforeScope: {Sum: 12 * 85, EpochCount: 12}}
-	if !maps.Equal(actual, expected) {
-		t.Errorf("the loads are %v, expected %v", actual, expected)
+	if !maps.Equal(actual, expected) || isTruncated {
+		t.Errorf("the loads are %v with isTruncated=%t, expected all of %v", actual, isTruncated, expected)
+	}
+}
+
+func TestGapLoadsBeyondTheLimitAreTruncated(t *testing.T) {
+	const minuteCount = minLoadSectionCount/minuteCost + 1
+	f := newFixture(t, 46)
+	defer f.close()
+	selection := newSelection(f.db, newScope(firstMinute, firstMinute+6*minuteCount, 1, Query{Dimension: traffic.Customer}))
+	for epoch := firstMinute; epoch < firstMinute+6*minuteCount; epoch += 6 {
+		selection.Gaps = append(selection.Gaps, Gap{Edge: 1, First: epoch, End: epoch + 1, Reason: traffic.ReasonNoSummary})
+	}
+	if _, isTruncated, err := selection.ReadGapLoads(t.Context(), 0); err != nil || !isTruncated {
+		t.Errorf("the search of %d minutes has isTruncated=%t and the error %v, expected it to be truncated", minuteCount, isTruncated, err)
 	}
 }
 
@@ -59,7 +72,7 @@ func BenchmarkGapLoadsOfAWholeFleet(b *testing.B) {
 	selection, err := Select(b.Context(), f.db, newScope(firstMinute, firstMinute+11, edgeCount, Query{Dimension: traffic.Customer}))
 	testkit.RequireNoError(b, err)
 	for b.Loop() {
-		if loads, err := selection.ReadGapLoads(b.Context(), 1); err != nil || len(loads) != edgeCount {
+		if loads, _, err := selection.ReadGapLoads(b.Context(), 1); err != nil || len(loads) != edgeCount {
 			b.Fatalf("ReadGapLoads returned %d loads and %v, expected %d", len(loads), err, edgeCount)
 		}
 	}
