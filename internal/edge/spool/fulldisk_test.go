@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -50,5 +52,22 @@ func TestRetainedSummariesYieldAFullDiskToPendingOnes(t *testing.T) {
 	actual := readSendable(t, spool, summarySize)
 	if lost := slices.DeleteFunc(expected, func(e traffic.Epoch) bool { return slices.Contains(actual, e) }); len(lost) > 0 {
 		t.Errorf("a restart has lost the pending epochs %v", lost)
+	}
+}
+
+func TestRetainedSummariesLeaveRoomOnASmallDisk(t *testing.T) {
+	const summarySize, diskCount = 100_000, 200
+	directory := mountSmallDisk(t, diskCount*summarySize)
+	spool := openSpool(t, directory, 256<<20)
+	defer spool.Close()
+	for first := traffic.Epoch(0); first < 2*diskCount; first += 10 {
+		deliverSummaries(t, spool, first, first+10, summarySize)
+		path := filepath.Join(directory, "other")
+		if err := errors.Join(os.WriteFile(path, make([]byte, diskCount*summarySize/4), 0o600), os.Remove(path)); err != nil {
+			t.Fatalf("after %d summaries, a file of a quarter of the disk gives %v", first+10, err)
+		}
+	}
+	if retainedCount, _ := spool.CountRetained(); retainedCount < diskCount/4 {
+		t.Errorf("%d summaries are retained, expected at least %d", retainedCount, diskCount/4)
 	}
 }

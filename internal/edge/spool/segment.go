@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -24,6 +26,8 @@ const (
 	// A segment has about maxSegmentBytes, or the limit of the spool divided by minSegmentCount if that is less.
 	maxSegmentBytes = 2 << 20
 	minSegmentCount = 16
+	// freeBytes is the space that segments leave to the edge's other files, such as a customer map.
+	freeBytes = 64 << 20
 	// indexEntrySize holds an epoch, the size of its summary, and its receipt.
 	indexEntrySize = 8 + 4 + receiptSize
 )
@@ -193,13 +197,17 @@ func (s *Spool) selectEvictedSegment() int {
 	}
 }
 
-// evictSegments deletes the segments that selectEvictedSegment returns, or all if evictsAll is set. It returns their number.
+// evictSegments deletes the segments that selectEvictedSegment returns, or all if evictsAll is set. It returns their
+// number. Outside a refill, it also deletes the oldest while the disk has less left than freeBytes and than the segments take.
 func (s *Spool) evictSegments(evictsAll bool) (evictedCount int) {
 	for ; ; evictedCount++ {
+		availableBytes := s.readAvailableBytes()
 		s.mutex.Lock()
 		index := len(s.segments) - 1
 		if !evictsAll {
-			index = s.selectEvictedSegment()
+			if index = s.selectEvictedSegment(); index < 0 && availableBytes < min(freeBytes, s.sumSegmentBytes()) && s.listRefills() == nil {
+				index = 0
+			}
 		}
 		if index < 0 {
 			s.mutex.Unlock()
@@ -211,4 +219,20 @@ func (s *Spool) evictSegments(evictsAll bool) (evictedCount int) {
 		s.mutex.Unlock()
 		_ = os.Remove(s.formatSegmentPath(number)) // After an error, the next Open finds the segment again.
 	}
+}
+
+func (s *Spool) sumSegmentBytes() (total int64) {
+	for _, stored := range s.segments {
+		total += stored.byteCount
+	}
+	return total
+}
+
+// readAvailableBytes returns the free space of the spool's file system, or freeBytes if that is unknown.
+func (s *Spool) readAvailableBytes() int64 {
+	var status unix.Statfs_t
+	if unix.Statfs(filepath.Dir(s.path), &status) != nil || status.Blocks == 0 {
+		return freeBytes
+	}
+	return int64(float64(min(status.Bavail, freeBytes)) * float64(status.Bsize))
 }
