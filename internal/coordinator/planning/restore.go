@@ -37,15 +37,19 @@ func (p *Service) restoreShardLoads(state *store.State, lastEpoch traffic.Epoch)
 	}
 }
 
-// restoreRosters gives a new planner the size of the shard's roster in the hour up to lastEpoch.
+// restoreRosters gives a new planner the size of the shard's roster in the hour up to lastEpoch, and the edges that have just joined.
 func (p *Service) restoreRosters(current *catalog.Catalog, lastEpoch traffic.Epoch) {
 	first := max(lastEpoch-forecast.MemoryEpochCount, 0)
-	changes := map[traffic.Epoch]int{}
+	changes, joinCounts := map[traffic.Epoch]int{}, map[traffic.Epoch]int{}
 	for edge := range current.ScanRecords(p.shard, first, lastEpoch) {
 		if edge.Refusal == nil {
 			changes[max(edge.FirstEpoch, first)]++
 			changes[edge.EndEpoch]--
+			joinCounts[edge.FirstEpoch]++
 		}
+	}
+	for _, direction := range traffic.BothDirections.List() {
+		p.planner.Select(direction).RestoreJoins(lastEpoch, joinCounts[lastEpoch-1], joinCounts[lastEpoch])
 	}
 	edgeCount := 0
 	for epoch := first; epoch <= lastEpoch; epoch++ {

@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/forecast"
@@ -16,6 +17,8 @@ type startBudget struct {
 	fixedWork float64
 	// grantedWork has the work of the first plans of the previous epoch and of epoch. Such a plan can last for two epochs.
 	grantedWork [2]float64
+	// inheritedCounts parallels grantedWork, with the edges that may have had their first plans from an earlier leader.
+	inheritedCounts [2]int
 	// hasRequests is set if edgeState.needsStartWeight may be.
 	hasRequests bool
 }
@@ -27,12 +30,17 @@ func (b *startBudget) advanceTime(now time.Time, last *solution) {
 		return
 	}
 	if epoch != b.epoch+1 {
-		b.grantedWork[1] = 0
+		b.grantedWork[1], b.inheritedCounts[1] = 0, 0
 	}
-	b.epoch, b.grantedWork = epoch, [2]float64{b.grantedWork[1], 0}
+	b.epoch, b.grantedWork, b.inheritedCounts = epoch, [2]float64{b.grantedWork[1], 0}, [2]int{b.inheritedCounts[1], 0}
 	if last != nil {
 		b.fixedWork = last.limits.Work
 	}
+}
+
+// RestoreJoins gives a new planner the numbers of edges whose first epoch precedes epoch, the current one, by one, and equals it.
+func (p *Planner) RestoreJoins(epoch traffic.Epoch, previousCount, currentCount int) {
+	p.starts.epoch, p.starts.inheritedCounts = epoch, [2]int{previousCount, currentCount}
 }
 
 // ObserveStart records that edge has no traffic yet, and will apply its first final plan at once. A repeat reserves no more work.
@@ -64,6 +72,8 @@ func (p *Planner) grantStartWeights() (needsSolution bool) {
 	s, granted := p.solution, &p.starts.grantedWork
 	// The other shards may be starting edges too.
 	shardWork := (s.limits.Budget - max(s.limits.Work, p.starts.fixedWork)) / float64(1+len(p.config.OtherEdgeCounts))
+	// Each start under an earlier leader has taken at most half of what was left.
+	shardWork = math.Ldexp(shardWork, -p.starts.inheritedCounts[0]-p.starts.inheritedCounts[1])
 	edgeWork := (shardWork - granted[0] - granted[1]) / 2 / max(requestCount, 1)
 	equalShare := s.limits.Budget / max(s.countEdges()+float64(s.unknownEdgeCount), 1)
 	builtInWeight := traffic.DefaultPeakPacketRate * epochSeconds / NewBuiltInPlan().Allowance

@@ -305,3 +305,24 @@ func TestPlanDecodesWithAnUnsetTargetOutOfRange(t *testing.T) {
 	}
 	newTestFleet(t, stored, appendEdge(nil, "fra", 30_000), 1).runEpochs(2).checkTargets()
 }
+
+// Each leader knows the other edges' loads, and takes one host before the next is elected.
+func TestJoinsUnderSuccessiveLeadersKeepTheBudget(t *testing.T) {
+	const budget, packetRate, hostCount = 50_000, 500_000, 6
+	f := newTestFleet(t, newBudgetContract(budget, 3), appendEdge(nil, "ams", packetRate), 1).runEpochs(6)
+	sampleRate := packetRate * f.edges[0].nextProbability
+	for index := range hostCount {
+		f.electLeaders(uint64(2 + index))
+		for epoch := firstEpoch; epoch < f.epoch-1; epoch++ {
+			f.planners[0].RestoreShardLoad(epoch, packetRate*epochSeconds, 1)
+		}
+		f.planners[0].RestoreJoins(f.epoch, 0, index)
+		for _, host := range f.edges[1:] {
+			f.planners[0].ObserveHint(host.ID, f.epoch.Start(), 0)
+		}
+		sampleRate += packetRate / f.startHosts([]string{"ams"}, 1, 1)[0]
+	}
+	if sampleRate > budget {
+		t.Errorf("%.0f samples/s, expected at most %d", sampleRate, budget)
+	}
+}

@@ -21,6 +21,8 @@ type edge struct {
 	// sent has the last two updates, the newer one first.
 	sent       [2]keylist.Assignment
 	inclusions [keylist.ListCount]keylist.Inclusion
+	// hasStarted is set if the newest summary is missing because the edge started in its epoch, and so without lists.
+	hasStarted bool
 	// isPostponed is set if the edge needs whole lists, and the epoch's share for those is spent.
 	isPostponed bool
 
@@ -35,6 +37,9 @@ type edge struct {
 // observeSummary records which lists the edge holds, and what they saved. sealed may be nil.
 func (e *edge) observeSummary(sealed *summary.Summary) {
 	e.newest, e.wasProfitable, e.isProfitable, e.isPostponed = nil, e.isProfitable, false, false
+	if e.hasStarted = sealed != nil && sealed.Missing == traffic.ReasonStartedMidEpoch; e.hasStarted {
+		e.held, e.sent = keylist.Lists{}, [2]keylist.Assignment{}
+	}
 	if sealed == nil || !sealed.Budget.IsSet {
 		return
 	}
@@ -81,6 +86,10 @@ func (e *edge) chooseAssignment(epoch traffic.Epoch) (assigned keylist.Assignmen
 		assigned.Quanta = e.limits.Quanta
 		return assigned, true
 	}
+	if e.lacksListsInFlood() && !e.isPostponed {
+		assigned.Epoch = e.region.observedEpoch + 1
+		return assigned, assigned.Lists != keylist.Lists{}
+	}
 	if e.newest == nil || e.isPostponed {
 		return assigned, false
 	}
@@ -91,10 +100,16 @@ func (e *edge) chooseAssignment(epoch traffic.Epoch) (assigned keylist.Assignmen
 	return assigned, checksum != assigned.ComputeChecksum()
 }
 
-// isUnconfirmed reports whether the last update applies only after the epoch of e.newest, which must not be nil.
+// isUnconfirmed reports whether the last update applies only after the newest epoch.
 func (e *edge) isUnconfirmed() bool { return e.sent[0].Epoch > e.region.observedEpoch }
 
 // needsWholeLists reports whether the edge holds no known lists, and has none on their way.
 func (e *edge) needsWholeLists() bool {
-	return e.newest != nil && e.held == keylist.Lists{} && !e.isUnconfirmed()
+	return e.newest != nil && e.held == keylist.Lists{} && !e.isUnconfirmed() || e.lacksListsInFlood()
+}
+
+// lacksListsInFlood reports whether the uplink budget binds, and the edge has no lists at all. It then gets them for the open epoch.
+func (e *edge) lacksListsInFlood() bool {
+	holdsNone := e.hasStarted || e.newest != nil && e.newest.Budget.ListChecksum == 0
+	return holdsNone && e.region.shard.isLimited && !e.isUnconfirmed()
 }

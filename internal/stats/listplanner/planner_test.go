@@ -33,6 +33,8 @@ type testFleet struct {
 	prefixOffset uint64
 	// The edge releasedEdge states no budget, as in release 94e35a2e, and deafEdge receives no list update.
 	releasedEdge, deafEdge traffic.EdgeID
+	// startedEdge has started in mid-epoch.
+	startedEdge traffic.EdgeID
 }
 
 func newTestFleet(t *testing.T) *testFleet {
@@ -79,14 +81,20 @@ func (f *testFleet) runEpochs(epochCount int) (listedEdges []traffic.EdgeID, res
 			if edge.ID == f.releasedEdge {
 				rounding.Share = bytebudget.Share{}
 			}
-			encoded, _ := rounding.Seal(edge.ID, 0, recorder.Measure(), random)
+			measurement := recorder.Measure()
+			if edge.ID == f.startedEdge {
+				measurement.Missing = traffic.ReasonStartedMidEpoch
+			}
+			encoded, _ := rounding.Seal(edge.ID, 0, measurement, random)
 			sealed, err := summary.Decode(encoded)
 			testkit.RequireNoError(f.t, err)
 			if sealed.UsesLists() {
 				listedEdges = append(listedEdges, edge.ID)
 			}
 			testkit.RequireNoError(f.t, merged.Add(edge.ID, sealed))
-			f.allocator.ObserveSummary(allocator.NewObservation(sealed))
+			if sealed.Missing == "" {
+				f.allocator.ObserveSummary(allocator.NewObservation(sealed))
+			}
 		}
 		f.epoch++
 		f.sendPlans()

@@ -61,3 +61,24 @@ func TestKeysOfBeforeAFloodOutlastThoseThatJoinInIt(t *testing.T) {
 		t.Errorf("the list has %d prefixes from %v on, expected %d: none, the old key and those of the last epoch", len(values), values[:3], keylist.MaxKeyCount)
 	}
 }
+
+// A restart with a handover has no missing epoch, and neither has a declared start.
+func TestEdgeThatStartsUnderTheUplinkBudgetHasListsInItsNextEpoch(t *testing.T) {
+	for _, startedEdge := range []traffic.EdgeID{3, 0} {
+		f := newTestFleet(t)
+		limited := contract.Default()
+		limited.Budgets.FleetSummaryBytes = 50_000
+		f.allocator.Configure(allocator.Config{Contract: limited, Edges: f.edges, Sketch: traffic.SketchKeyed})
+		f.expectListedEdges(6, "[1 2 3 4 5]")
+		f.controllers[2], f.startedEdge = controller.New(), startedEdge
+		testkit.RequireNoError(t, f.controllers[2].ApplyPlan(f.allocator.CurrentPlan(3)))
+		f.runEpochs(1)
+		f.startedEdge = 0
+		for range 3 {
+			if lists := f.controllers[2].ChooseRounding(f.epoch, edgePackets, 1, 1).Listing; lists == nil {
+				t.Errorf("with startedEdge %d, the edge has no lists in epoch %d", startedEdge, f.epoch)
+			}
+			f.runEpochs(1)
+		}
+	}
+}
