@@ -40,6 +40,7 @@ func (i *input) Collect(epoch traffic.Epoch) meter.Measurement {
 	delete(i.settings, epoch)
 	settings.Probability = 1
 	i.recorder.Reset(settings, 1)
+	i.recorder.Unobserved = i.host.Unobserved
 	for _, f := range i.host.ListFlows(epoch, i.direction) {
 		if f.Interface != "" {
 			i.recorder.SelectInterface(f.Interface)

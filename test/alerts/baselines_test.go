@@ -190,3 +190,40 @@ func TestRiseFiresInsideItsEpochOnceItPassesItsOwnThreshold(t *testing.T) {
 		}
 	})
 }
+
+func TestBaselineThatLacksAShardIsReadAgainOnItsReturn(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{ShardCount: 2}, "fra-1", "ams-1")
+		f.setCustomers("198.51.100.0/24,acme\n")
+		f.setRates("fra-1", map[string]uint64{acme: 100})
+		f.setRates("ams-1", map[string]uint64{acme: 5000})
+		time.Sleep(3 * time.Minute)
+		f.setRules(newBaselineRule("Any"))
+		f.StopShard(1)
+		time.Sleep(time.Minute)
+		f.setRates("fra-1", map[string]uint64{acme: 50_000})
+		time.Sleep(30 * time.Second)
+		f.StartShard(1)
+		time.Sleep(time.Minute)
+		f.expectFirings("Any acme")
+		f.setRates("fra-1", map[string]uint64{acme: 100})
+		time.Sleep(30 * time.Second)
+		f.expectFirings("Any acme cleared")
+	})
+}
+
+func TestBaselineOfANewClusterOmitsAnOutage(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Now().Truncate(10 * time.Minute).Add(11 * time.Minute)))
+		f := startUsualFleet(t, 2*time.Minute)
+		f.setRates("ams-1", map[string]uint64{bolt: 40_000})
+		rule := newBaselineRule("One")
+		rule.Key, rule.BaselineFactor = "acme", 1.5
+		f.hosts["fra-1"].Stop()
+		f.setRules(rule)
+		time.Sleep(3 * time.Minute)
+		f.hosts["fra-1"].Start()
+		time.Sleep(time.Minute)
+		f.expectFirings()
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -230,9 +231,8 @@ func TestRuleOfAnAbsentShardEvaluatesTheEpochsThatOtherRulesHaveFinished(t *test
 	})
 }
 
-// Shard 1 returns with epochs that shard 0 has evaluated and deleted. Once this fails because
-// the rule Fra has no error, remove Fra from the expected errors, and the known issue.
-func TestKnownBugRestartedShardGivesAnErrorToTheRulesOfAnotherShard(t *testing.T) {
+// Shard 1 returns with epochs that shard 0 has evaluated and deleted.
+func TestRestartedShardGivesNoErrorToTheRulesOfAnotherShard(t *testing.T) {
 	runParallel(t, func(t *testing.T) {
 		f := startFleet(t, twoShards, "fra-1", "ams-1")
 		f.setRules(newRule("Fleet", "", ""), newRule("Fra", "fra", ""), newRule("Ams", "ams", ""))
@@ -242,6 +242,24 @@ func TestKnownBugRestartedShardGivesAnErrorToTheRulesOfAnotherShard(t *testing.T
 		f.StartShard(1)
 		time.Sleep(3 * time.Minute)
 		f.expectFirings("Ams 443 late", "Fleet 443 late")
-		f.expectLateErrors("Fleet", "Ams", "Fra")
+		f.expectLateErrors("Fleet", "Ams")
+	})
+}
+
+// The alert has no evidence, and the epochs of its flood are deleted.
+func TestMissingEdgeKeepsAtMostItsLoadAfterALongOutage(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, twoShards, "fra-1", "ams-1", "ams-2")
+		f.setRules(newRule("Regions", "fra,ams", ""))
+		f.scheduleFlood("ams-1", 6)
+		time.Sleep(45 * time.Second)
+		f.StopShard(0)
+		f.hosts["ams-2"].Stop()
+		time.Sleep(5 * time.Minute)
+		f.StartShard(0)
+		time.Sleep(time.Minute)
+		if alerts := f.readState().Alerts; !slices.ContainsFunc(alerts, func(a alert.Alert) bool { return a.Resolution == alert.Cleared }) {
+			t.Errorf("the alerts are %+v, expected one that has cleared", alerts)
+		}
 	})
 }

@@ -55,3 +55,37 @@ func checkMissingMember(t *testing.T, failsFirstPull bool) {
 		f.expectFirings("Own 20.0.0.0/8", "Other 10.0.0.0/8 cleared")
 	})
 }
+
+// The flooded edge loses its samples, so only the alert's evidence tells the two cut tables apart.
+func TestEvidenceExcusesAMissingMemberBesideARestartedCarrier(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{EditProvision: func(options *provision.Options) { options.Contract.Edge.MinPackets = 50_000 }}, "fra-1", "fra-2", "fra-3")
+		relay, err := f.AddRelay("fra-a", "fra")
+		testkit.RequireNoError(t, err)
+		relay.Start()
+		rule := newRule("Flood", "", "")
+		rule.Dimension, rule.Key = traffic.SrcPrefix, "30.0.0.0/8"
+		f.setSmallPrefixes("fra-2", 20, 200)
+		f.setRules(rule)
+		f.setSmallPrefixes("fra-1", 30, 200)
+		time.Sleep(45 * time.Second)
+		f.hosts["fra-1"].Stop()
+		f.hosts["fra-2"].Stop()
+		f.setSmallPrefixes("fra-1", 30, 0)
+		f.hosts["fra-1"].Start()
+		time.Sleep(2 * time.Minute)
+		f.expectFirings("Flood 30.0.0.0/8 cleared")
+	})
+}
+
+// setSmallPrefixes replaces the further traffic of the named host with prefixCount sources of 10 packets/s, in the /8 of firstByte.
+func (f *fleet) setSmallPrefixes(name string, firstByte, prefixCount byte) {
+	var flows []testcluster.Flow
+	for index := range prefixCount {
+		address := netip.AddrFrom4([4]byte{firstByte, 0, index, 1})
+		flows = append(flows, testcluster.Flow{Source: address, Destination: address, DstPort: 1000 + uint16(index), Packets: 100, Bytes: 10_000})
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.furtherFlows[name] = flows
+}

@@ -207,3 +207,69 @@ func TestUnknownNameInThresholdsByRegionIsAnError(t *testing.T) {
 		}
 	})
 }
+
+func TestPrefixEntryMeansTheSameRangeInAPair(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1")
+		f.setCustomers("192.0.2.0/24,acme\n")
+		customers, ports, other := newRule("Customers", "", ""), newRule("Ports", "", ""), newRule("Other", "", "")
+		customers.Dimension, customers.Except = traffic.CustomerSrcPrefix, []string{"acme+8.0.0.0/6"}
+		ports.Dimension, ports.Except = traffic.DstPortSrcPrefix, []string{"443+8.0.0.0/6"}
+		other.Dimension, other.Except = traffic.DstPortSrcPrefix, []string{"80+8.0.0.0/6", "443+12.0.0.0/6"}
+		f.setRules(customers, ports, other)
+		f.scheduleFlood("fra-1", 10)
+		time.Sleep(30 * time.Second)
+		f.expectFirings("Other 443+10.0.0.0/24")
+	})
+}
+
+func TestAlertOfAPrefixEndsWithItsEntry(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1")
+		rule := newRule("Addresses", "", "")
+		rule.Dimension, rule.KeyThresholds = traffic.DstAddr, map[string]float64{"192.0.2.0/24": threshold}
+		f.scheduleFlood("fra-1", 100)
+		f.setRules(rule)
+		rule.KeyThresholds = nil
+		f.setRules(rule)
+		f.expectFirings("Addresses 192.0.2.1", "Addresses 192.0.2.0/24 rule_changed")
+	})
+}
+
+func TestThresholdOfAnUnknownLabelValueIsAnError(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1")
+		f.setLabel(catalog.LabelTarget{Region: "fra"}, "continent", "europe")
+		var rules []alert.Rule
+		for _, entry := range []string{"europe+*", "europe+443", "eruope+*", "eruope+443"} {
+			rule := newRule(entry, "", "")
+			rule.By, rule.KeyThresholds = "label.continent", map[string]float64{entry: threshold}
+			rules = append(rules, rule)
+		}
+		f.setRules(rules...)
+		for name, evaluation := range f.readState().Evaluations {
+			if strings.Contains(evaluation.Error, "eruope") != strings.HasPrefix(name, "eruope") {
+				t.Errorf("the rule with the entry %s has the error %q", name, evaluation.Error)
+			}
+		}
+	})
+}
+
+func TestDryRunReadsTheRowsOfARestartedEdge(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1", "fra-2")
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(115 * time.Second)))
+		start, rule := time.Now().Add(5*time.Second), newRule("Address", "", "")
+		rule.Dimension = traffic.DstAddr
+		f.scheduleFlood("fra-1", 6)
+		time.Sleep(150 * time.Second)
+		f.hosts["fra-1"].Stop()
+		f.hosts["fra-1"].Start()
+		time.Sleep(time.Minute)
+		run, err := f.Admin().DryRunAlerts(t.Context(), alert.Config{Rules: []alert.Rule{rule}}, start.Format(time.RFC3339), start.Add(time.Minute).Format(time.RFC3339))
+		testkit.RequireNoError(t, err)
+		if len(run.Breaches) != 1 || len(run.Errors) > 0 {
+			t.Errorf("the dry run is %+v, expected one breach and no error", run)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -45,5 +46,100 @@ func TestBaselinesAndGroupsOfFlowsCompareTheMean(t *testing.T) {
 			}
 			f.setWirePackets(func(traffic.Epoch) uint64 { return 40_000 })
 		}
+	})
+}
+
+func (f *flowFleet) setFlowRule(region string, thresholds alert.Thresholds) {
+	_, err := f.Admin().SetAlerts(f.t.Context(), alert.Config{Rules: []alert.Rule{{
+		Name: "Flows", Layer: flows, Region: region, Dimension: traffic.DstPort, Key: "443", Unit: alert.PacketsPerSecond, For: alert.Duration(2 * time.Minute), Thresholds: thresholds,
+	}}})
+	testkit.RequireNoError(f.t, err)
+}
+
+// expectResolutions compares the resolution of each alert, which is empty while it fires.
+func (f *flowFleet) expectResolutions(expected ...alert.Resolution) {
+	f.t.Helper()
+	state, err := f.Admin().Alerts(f.t.Context())
+	testkit.RequireNoError(f.t, err)
+	if !slices.EqualFunc(state.Alerts, expected, func(a alert.Alert, resolution alert.Resolution) bool { return a.Resolution == resolution }) {
+		f.t.Errorf("the alerts are %+v, expected the resolutions %q", state.Alerts, expected)
+	}
+}
+
+// editRouter restarts the router with a further change of its totals.
+func (f *flowFleet) editRouter(edit func(traffic.Epoch, *meter.Totals)) {
+	host := f.hosts["router"]
+	host.Stop()
+	previous := host.EditTotals
+	host.EditTotals = func(epoch traffic.Epoch, totals *meter.Totals) {
+		previous(epoch, totals)
+		edit(epoch, totals)
+	}
+	host.Start()
+}
+
+func TestAlertOfFlowsOutlastsAnEdgeThatHadAGapBeforeItStopped(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		f.setFlowRule("", alert.Thresholds{Above: 2000})
+		time.Sleep(3 * time.Minute)
+		f.hosts["router"].Stop()
+		f.hosts["router"].Start()
+		f.setWirePackets(func(traffic.Epoch) uint64 { return 100_000 })
+		time.Sleep(75 * time.Second)
+		f.hosts["router"].Stop()
+		time.Sleep(5 * time.Minute)
+		f.expectResolutions("")
+		f.setWirePackets(func(traffic.Epoch) uint64 { return 10_000 })
+		f.hosts["router"].Start()
+		time.Sleep(3 * time.Minute)
+		f.expectResolutions(alert.Cleared)
+	})
+}
+
+func TestAlertOfFlowsClearsAlthoughEachMeanHasAGap(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		f.setFlowRule("", alert.Thresholds{Above: 2000})
+		f.setWirePackets(func(traffic.Epoch) uint64 { return 1_000_000 })
+		time.Sleep(3 * time.Minute)
+		f.editRouter(func(epoch traffic.Epoch, totals *meter.Totals) {
+			if epoch%4 == 0 {
+				totals.Missing = traffic.ReasonSequenceGap
+			}
+		})
+		time.Sleep(3 * time.Minute)
+		f.expectResolutions("")
+		f.setWirePackets(func(traffic.Epoch) uint64 { return 10_000 })
+		time.Sleep(3 * time.Minute)
+		f.expectResolutions(alert.Cleared)
+	})
+}
+
+func TestLossOfFlowsIsAMeanToo(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		f.editRouter(func(_ traffic.Epoch, totals *meter.Totals) { totals.LostPackets = 10_000 })
+		f.setFlowRule("", alert.Thresholds{Above: 3000})
+		time.Sleep(3 * time.Minute)
+		f.expectResolutions()
+		f.setFlowRule("", alert.Thresholds{Above: 900})
+		f.setWirePackets(func(traffic.Epoch) uint64 { return 0 })
+		time.Sleep(3 * time.Minute)
+		state, err := f.Admin().Alerts(f.t.Context())
+		testkit.RequireNoError(f.t, err)
+		if !slices.ContainsFunc(state.Alerts, func(a alert.Alert) bool { return a.IsLoss() && a.Upper == 1000 }) {
+			f.t.Errorf("the alerts are %+v, expected one about a loss of 1,000 packets/s", state.Alerts)
+		}
+	})
+}
+
+func TestRuleWithBelowOmitsTheTimeBeforeARegionOfFlows(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		time.Sleep(3 * time.Minute)
+		f.startRouter("second", api.NewEdge{Region: "ams-core", Layer: flows}, flowDelay)
+		f.setFlowRule("ams-core", alert.Thresholds{Below: 500})
+		time.Sleep(3 * time.Minute)
+		f.expectResolutions()
+		f.setWirePackets(func(traffic.Epoch) uint64 { return 1000 })
+		time.Sleep(3 * time.Minute)
+		f.expectResolutions("")
 	})
 }

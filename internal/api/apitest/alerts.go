@@ -50,6 +50,7 @@ type AlertCluster struct {
 	FeatureVersion int
 	Rules          catalog.AlertRules
 	Edges          []catalog.Edge
+	Recoveries     *catalog.Recoveries
 	manager        *alert.Manager
 }
 
@@ -71,6 +72,7 @@ func (c *AlertCluster) NewManager(querier alert.Querier, store alert.Store) *ale
 func (c *AlertCluster) ReadCatalog() *catalog.Catalog {
 	current := catalog.New()
 	change := catalog.Change{Version: 1, FeatureVersion: c.FeatureVersion, Schema: &catalog.Schema{Dimensions: traffic.DefaultDimensions()}, AlertRules: &c.Rules, AddedEdges: c.Edges}
+	change.Recoveries = c.Recoveries
 	if err := current.Apply(change); err != nil {
 		panic(err)
 	}

@@ -108,6 +108,12 @@ type tracking struct {
 	MissingRatesEpoch traffic.Epoch `json:"missing_rates_epoch,omitempty"`
 	// Base has the alert's rates in MissingRatesEpoch, while Epoch is ahead of that.
 	Base *BaseRates `json:"base,omitempty"`
+	// UnprovedEdges have, in MissingRates, the most that they can have carried, although another edge may have carried it.
+	UnprovedEdges []string `json:"unproved_edges,omitempty"`
+	// FlowRates has, in a layer of flows, the rate of each edge of MissingRates in an epoch that it lacks.
+	FlowRates map[string]float64 `json:"flow_rates,omitempty"`
+	// PartialBaselineEpoch is Baseline.partialEpoch.
+	PartialBaselineEpoch traffic.Epoch `json:"partial_baseline_epoch,omitempty"`
 	// Quiet is set while the key's estimate has been far under ClearBelow in consecutive epochs.
 	Quiet *QuietRun `json:"quiet,omitempty"`
 

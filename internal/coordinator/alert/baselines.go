@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type Baseline struct {
 	Rate float64 `json:"rate"`
 	// HeldUntil is when a key that has fired gets a new baseline.
 	HeldUntil time.Time `json:"held_until"`
+	// partialEpoch, unless 0, is the epoch for which Rate was read while a shard was unreachable.
+	partialEpoch traffic.Epoch
 }
 
 func (r Rule) validateBaseline() error {
@@ -96,14 +99,33 @@ func (e evaluator) loadBaselines(ctx context.Context, subjects []string, epoch t
 	convertToUnit := func(perSecond float64) float64 {
 		return e.rule.convertToRate(perSecond * traffic.EpochDuration.Seconds())
 	}
+	var partialEpoch traffic.Epoch
+	if mayLackShard {
+		partialEpoch = epoch
+	}
+	partialSubjects := map[traffic.Epoch][]string{}
 	for index, subject := range subjects {
 		switch held := e.state.findHeldBaseline(e.rule.Name, subject, epoch); {
 		case held != nil: // It follows the earlier days upwards, so that an alert from the night clears by day.
-			e.rule.baselines[subject] = Baseline{max(held.Rate, convertToUnit(usual[index].DailyRate)), held.HeldUntil}
+			e.rule.baselines[subject] = Baseline{max(held.Rate, convertToUnit(usual[index].DailyRate)), held.HeldUntil, held.partialEpoch}
+			if held.partialEpoch != 0 && !mayLackShard {
+				partialSubjects[held.partialEpoch] = append(partialSubjects[held.partialEpoch], subject)
+			}
 		case err == nil && usual[index].IsKnown:
-			e.rule.baselines[subject] = Baseline{convertToUnit(usual[index].Rate), epoch.End().Add(baselineHold).UTC()}
+			e.rule.baselines[subject] = Baseline{convertToUnit(usual[index].Rate), epoch.End().Add(baselineHold).UTC(), partialEpoch}
 		case err == nil:
-			e.rule.baselines[subject] = Baseline{HeldUntil: epoch.End().Add(unknownBaselineHold).UTC()}
+			e.rule.baselines[subject] = Baseline{0, epoch.End().Add(unknownBaselineHold).UTC(), partialEpoch}
+		}
+	}
+	// The rates have the shard again, so its edges are added to the baselines, as of the time before their attacks.
+	for heldEpoch, heldSubjects := range partialSubjects {
+		complete, readErr := e.source.readBaselines(ctx, heldSubjects, heldEpoch, false)
+		if err = cmp.Or(err, readErr); readErr != nil {
+			continue
+		}
+		for index, subject := range heldSubjects {
+			held := e.rule.baselines[subject]
+			e.rule.baselines[subject] = Baseline{Rate: max(held.Rate, convertToUnit(complete[index].Rate)), HeldUntil: held.HeldUntil}
 		}
 	}
 	return err
@@ -115,7 +137,7 @@ func (s *storedState) findHeldBaseline(ruleName, subject string, epoch traffic.E
 		alert := &s.Alerts[position]
 		isRecent := alert.IsFiring() && !alert.IsLate() || epoch-alert.Epoch <= lateEpochCount
 		if found := alert.Baseline; found != nil && isRecent && epoch.End().Before(found.HeldUntil) && (held == nil || found.HeldUntil.After(held.HeldUntil)) {
-			held = found
+			held = &Baseline{found.Rate, found.HeldUntil, alert.PartialBaselineEpoch}
 		}
 	}
 	return held

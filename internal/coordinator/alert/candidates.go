@@ -35,7 +35,7 @@ func (e evaluator) findOverMinimum(ctx context.Context, epoch *traffic.Epoch) (*
 	case e.rule.Key != "":
 		return e.countKeys(ctx, e.rule.newRequest([]string{e.rule.Key}), epoch)
 	}
-	return e.rankKeys(ctx, epoch, e.rule.Above, e.state.countSlots()+1)
+	return e.rankKeys(ctx, epoch, e.rule.Above, e.state.countSlots(e.rule.Name)+1)
 }
 
 // rankKeys reads the first of firstCandidateCount and limits that reaches an estimate of at most rate, or else the last.
@@ -103,6 +103,7 @@ func (e evaluator) findTableCandidates(ctx context.Context, epoch *traffic.Epoch
 		if results = append(results, counted.Results...); rankedAbove == 0 {
 			merged = *counted
 		}
+		merged.NameError = cmp.Or(merged.NameError, counted.NameError)
 	}
 	minimum := e.rule
 	minimum.baselines = nil

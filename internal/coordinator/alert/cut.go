@@ -23,10 +23,11 @@ const (
 	maxRepeatEpochCount = traffic.Epoch((traffic.PullWindow - time.Minute) / traffic.EpochDuration)
 )
 
-// narrowCutCounts replaces those answers of byEdge, which are for alerts in baseEpoch, that have IsCut. It fails only while a pull is
-// pending. mayImprove is set if a pull has failed, or lacks an edge that is not in byEdge, so that a later one may narrow them further.
-func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoch traffic.Epoch, byEdge map[string]*query.Answer) (mayImprove bool, pendingErr error) {
+// narrowCutCounts replaces those of gaps.counts, which are for alerts in baseEpoch, that have IsCut. It fails only while a pull is
+// pending. It sets gaps.mayImproveCuts if a pull has failed, or lacks an edge that is not in gaps.counts.
+func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoch traffic.Epoch, gaps *newGaps) (pendingErr error) {
 	var edges []string
+	byEdge := gaps.counts
 	omittedRates, isNeeded := make([]float64, len(alerts)), false
 	for edge, counts := range byEdge {
 		if counts == nil || !counts.IsCut {
@@ -39,7 +40,7 @@ func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoc
 		}
 	}
 	if !isNeeded {
-		return false, nil
+		return nil
 	}
 	e.querier = e.source.selectRenewedPulls()
 	pullCounts := func(rule Rule) *query.Answer {
@@ -57,25 +58,25 @@ func (e evaluator) narrowCutCounts(ctx context.Context, alerts []Alert, baseEpoc
 	pushed, err := e.countAlerts(ctx, e.rule, alerts, baseEpoch)
 	others := pullCounts(e.rule)
 	if err != nil || others == nil {
-		return true, pendingErr
+		gaps.mayImproveCuts = true
+		return pendingErr
 	}
-	mayImprove = slices.ContainsFunc(others.Coverage.Missing, func(gap query.Gap) bool {
+	gaps.unansweredEdges = listUnanswered(others)
+	gaps.mayImproveCuts = slices.ContainsFunc(others.Coverage.Missing, func(gap query.Gap) bool {
 		_, isNewGap := byEdge[gap.Edge]
 		return !isNewGap && (gap.Reason == pull.ReasonUnreachable || gap.Reason == pull.ReasonTimeout || gap.Reason == pull.ReasonLimited)
 	})
 	isMissing := collectMissing(others)
 	for _, edge := range edges {
-		edgeRule := e.rule
-		edgeRule.Region, edgeRule.Edge = "", edge
 		if isMissing[edge] {
 			byEdge[edge] = limitUncounted(byEdge[edge], pushed, others)
-		} else if own := pullCounts(edgeRule); own != nil && own.Coverage.CoveredCount > 0 {
+		} else if own := pullCounts(e.selectEdge(edge)); own != nil && own.Coverage.CoveredCount > 0 {
 			byEdge[edge] = own
 		} else {
-			mayImprove = true
+			gaps.mayImproveCuts = true
 		}
 	}
-	return mayImprove, pendingErr
+	return pendingErr
 }
 
 // listSuspectedCutEdges returns the edges whose cut tables could alone keep alert firing, if the pull that would narrow

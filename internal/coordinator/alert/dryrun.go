@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -181,6 +182,8 @@ func (e evaluator) listBreaches(ctx context.Context, run *DryRun, epoch traffic.
 	alerts, err := e.listPastThreshold(candidates)
 	if candidates.Coverage.LacksShard() {
 		err = cmp.Or(err, errors.New("the answer lacks a shard"))
+	} else if gaps := listUnreadGaps(candidates, true); len(gaps) > 0 {
+		err = cmp.Or(err, fmt.Errorf("the samples of %d edges cannot be read, such as those of %s (%s)", len(gaps), gaps[0].Edge, gaps[0].Reason))
 	}
 	if err != nil {
 		run.addError(e.rule.Name, epoch.Start().UTC().Format(time.RFC3339)+": "+err.Error())

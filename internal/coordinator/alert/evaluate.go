@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxFiringCount is shared by the rules on any key, since the state is replicated in each epoch.
-	maxFiringCount = 100 * maxRuleCount
+	// A rule has an error if its bounds do not prove that an estimate of unresolvedFactor times the threshold is over it.
+	unresolvedFactor = 2
 	// removedKeyTimeout leaves time to undo a customer map that dropped a key under attack.
 	removedKeyTimeout = time.Hour
 	// emptyFleetTimeout is how long the newest epoch must be absent before the fleet counts as removed.
@@ -77,9 +77,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 		return 0, updateErr
 	}
 	e.state.Evaluations[e.rule.Name] = last.advanceTo(candidates.Epoch, now)
-	if e.mayLackFlood(ctx, candidates, false) {
-		e.recordSkipped(candidates.Epoch, now)
-	}
+	e.recordUnread(ctx, candidates, false, now)
 	e.recordSummaries(candidates)
 	alerts, err := e.listPastThreshold(candidates)
 	for _, alert := range e.selectHeld(alerts) {
@@ -95,6 +93,7 @@ func (e evaluator) evaluateRule(ctx context.Context, now time.Time) (traffic.Epo
 
 // listPastThreshold returns a new alert for each of candidates that calls for one, and why any other cannot fire.
 func (e evaluator) listPastThreshold(candidates *query.Answer) (alerts []Alert, _ error) {
+	var resolutionErr error
 	for rank, result := range candidates.Results {
 		alert := Alert{Since: candidates.Start, tracking: tracking{MissingRatesEpoch: candidates.Epoch}}
 		group := e
@@ -105,7 +104,7 @@ func (e evaluator) listPastThreshold(candidates *query.Answer) (alerts []Alert, 
 			return nil, fmt.Errorf("the filter's customer %q is not in the customer map", e.rule.Filters[traffic.Customer])
 		case result.IsUnknown && e.rule.Key != "":
 			return nil, fmt.Errorf("key %q is not in the customer map", result.Key)
-		case rank == e.state.countSlots() && alert.Estimate > alert.Above:
+		case rank == e.state.countSlots(e.rule.Name) && alert.Estimate > alert.Above:
 			return alerts, fmt.Errorf("more than %d keys exceed the threshold, and the smaller ones do not fire", rank)
 		case result.IsUnknown:
 		case alert.IsBelow() && alert.Upper < alert.Below && !hasUpperBound(candidates):
@@ -116,20 +115,12 @@ func (e evaluator) listPastThreshold(candidates *query.Answer) (alerts []Alert, 
 			return nil, errors.New("the counted rate is below the threshold, but the key may own the traffic of a /24 or /48 that it shares, so the rule does not fire")
 		case alert.IsBelow() && alert.Upper < alert.Below, !alert.IsBelow() && alert.Lower > alert.Above:
 			alerts = append(alerts, alert)
+		case !alert.IsBelow() && alert.Estimate > unresolvedFactor*alert.Above && resolutionErr == nil:
+			resolutionErr = fmt.Errorf("key %q has %s, but does not fire, since its lower bound is %s: the edges sample or report too little for the threshold",
+				alert.FormatSubject(), alert.formatRate(alert.Estimate), alert.formatRate(alert.Lower))
 		}
 	}
-	return alerts, cmp.Or(e.rule.checkSplitPrefixes(candidates), e.rule.checkKeyTable(candidates))
-}
-
-// countSlots returns the number of alerts that one rule can fire.
-func (s *storedState) countSlots() int {
-	anyKeyCount := 0
-	for _, rule := range s.Rules {
-		if rule.Key == "" || rule.By != "" {
-			anyKeyCount++
-		}
-	}
-	return min(query.MaxKeyCount, maxFiringCount/max(anyKeyCount, 1))
+	return alerts, cmp.Or(e.rule.checkSplitPrefixes(candidates), e.rule.checkKeyTable(candidates), resolutionErr)
 }
 
 // checkDirection fails if answer has no edge because of the rule's direction.
@@ -164,12 +155,15 @@ func (r Rule) checkCutOff(answer *query.Answer) error {
 // checkFiring returns why the rule's alerts may hide a flood.
 func (e evaluator) checkFiring() error {
 	firing := slices.DeleteFunc(e.state.listFiring(e.rule.Name), Alert.IsLoss)
-	if len(firing) >= e.state.countSlots() {
+	if len(firing) >= e.state.countSlots(e.rule.Name) {
 		return fmt.Errorf("the rule holds %d alerts, so only a key with a higher rate can fire", len(firing))
 	}
 	for _, alert := range firing {
 		if alert.Quiet != nil && alert.Quiet.EpochCount >= maxQuietEpochCount && alert.Quiet.computeUpperBound() >= alert.ClearBelow {
 			return fmt.Errorf("key %q clears slowly, since the edges sample too little for the threshold: its upper bound in one epoch is %s", alert.Key, alert.formatRate(alert.Upper))
+		}
+		if err := alert.checkMissingRates(); err != nil {
+			return err
 		}
 		// Loss has an alert of its own.
 		if !alert.IsBelow() && !alert.Partial && alert.Estimate < alert.ClearBelow/2 && alert.Estimate+alert.Uncounted >= alert.ClearBelow {
@@ -214,7 +208,7 @@ func (e evaluator) fireAlert(alert Alert) {
 			}
 		}
 	}
-	if firingCount >= e.state.countSlots() && !alert.IsLoss() {
+	if firingCount >= e.state.countSlots(e.rule.Name) && !alert.IsLoss() {
 		if compareRanks(&alert, lowest) <= 0 {
 			return
 		}
@@ -320,12 +314,14 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 	alert.Thresholds, _ = e.rule.findThresholds(alert.Key)
 	if alert.Baseline = nil; e.rule.BaselineFactor > 0 && !alert.IsLoss() {
 		alert.Baseline = new(e.rule.baselines[alert.FormatSubject()])
+		alert.PartialBaselineEpoch = alert.Baseline.partialEpoch
 	}
 	alert.Epoch = answer.Epoch
 	if alert.Partial = answer.Partial; e.state.fallbackShard != "" {
 		alert.Partial, alert.Labels[fallbackLabel] = true, e.state.fallbackShard
 	}
-	alert.IsRateUnknown = answer.Partial && answer.Coverage.CoveredCount == 0
+	// An edge that covers only a part of a mean is not in CoveredCount.
+	alert.IsRateUnknown = answer.Partial && answer.Coverage.CoveredCount+answer.Coverage.CoveredEdgeEpochCount == 0
 	alert.Estimate = e.rule.convertToRate(result.Estimate)
 	alert.Lower = e.rule.convertToRate(result.Lower)
 	alert.Upper = e.rule.convertToRate(result.Upper)

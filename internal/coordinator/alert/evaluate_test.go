@@ -350,3 +350,25 @@ func TestIdleEdgeIsNotSuspectedOnceTheCarrierAnswers(t *testing.T) {
 		t.Errorf("the alerts are %+v after the carrier's return, expected none firing", c.loadState().Alerts)
 	}
 }
+
+func TestRuleHasAnErrorIfItsBoundsCannotResolveItsThreshold(t *testing.T) {
+	for upper, isExpected := range map[float64]bool{300: false, 2000: true} {
+		c := runSteps(t, portRule, []ruleStep{{"the lower bound is 0", newEpoch(0, upper, false), false}})
+		if actual := c.loadState().Evaluations[portRule.Name].Error; strings.Contains(actual, "too little for the threshold") != isExpected {
+			t.Errorf("with the upper bound %g the rule's error is %q, expected one: %t", upper, actual, isExpected)
+		}
+	}
+}
+
+func TestRuleHasAnErrorIfAPullCannotReadAReportingEdge(t *testing.T) {
+	for reason, expected := range map[traffic.Reason]string{
+		pull.ReasonNotObserved: "does not observe all of dst_port", pull.ReasonUnsupported: "release cannot count", pull.ReasonMismatch: "without the samples",
+	} {
+		c, data := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}}), newEdgeEpoch(0, missing, missing, missing, missing, missing)
+		data.missingReason, data.isPulled = reason, true
+		c.stepEach(data)
+		if actual := c.loadState().Evaluations[portRule.Name].Error; !strings.Contains(actual, expected) {
+			t.Errorf("with %s the rule's error is %q, expected %q", reason, actual, expected)
+		}
+	}
+}

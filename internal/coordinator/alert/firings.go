@@ -107,9 +107,10 @@ func (n *notifier) trackFirings(state *storedState, isRead bool) {
 func (n *notifier) listRecords(isSelected func(*firing) bool) (records []Alert, version uint64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	weight := 0
 	for _, f := range n.firings {
-		if len(records) < MaxFiringLimit && isSelected(f) {
-			records = append(records, f.record)
+		if weight < MaxFiringLimit && isSelected(f) {
+			records, weight = append(records, f.record), weight+f.record.computeWeight()
 		}
 	}
 	return records, n.trackedVersion

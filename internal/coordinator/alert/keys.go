@@ -35,7 +35,12 @@ func (r Rule) hasPrefixLengths() bool { return r.PrefixLength != 0 || r.IPv6Pref
 
 // NeedsFourthFeatureVersion reports whether an earlier release would misread r.
 func (r Rule) NeedsFourthFeatureVersion() bool {
-	return r.HasSubset() || r.hasKeyTable() || r.BaselineFactor > 0 || r.Announce || r.hasPrefixLengths() || r.Dimension == traffic.DstAddr && strings.Contains(r.Key, "/")
+	// Its fields end with src_country.
+	isNewField := func(id traffic.Dimension) bool { return id > traffic.SrcCountry }
+	if slices.ContainsFunc(slices.Collect(maps.Keys(r.Filters)), isNewField) || slices.ContainsFunc(r.Dimension.Fields(), func(field *traffic.Field) bool { return isNewField(field.ID) }) {
+		return true
+	}
+	return r.Layer != traffic.DefaultLayer || r.HasSubset() || r.hasKeyTable() || r.BaselineFactor > 0 || r.Announce || r.hasPrefixLengths() || r.Dimension == traffic.DstAddr && strings.Contains(r.Key, "/")
 }
 
 // buildGrouping returns the dimension that the rule ranks, if it has By.
@@ -109,13 +114,13 @@ func (r Rule) findSubjectThresholds(subject string) Thresholds {
 	return thresholds
 }
 
-// appliesTo reports whether key has a threshold and no exception. An excepted prefix includes every key within it.
+// appliesTo reports whether key is listed or can be ranked, and has no exception. An excepted prefix includes every key within it.
 // A threshold that names both the group and the key, such as "lab+22", overrides the exceptions "lab+*" and "*+22".
 func (r Rule) appliesTo(key string) bool {
 	keys := []string{key}
-	if prefix, isAddress := parsePrefix(key); isAddress && len(r.Except) > 0 && r.ranksAddresses() {
+	if head, prefix, isAddress := r.cutPrefix(key); isAddress && len(r.Except) > 0 {
 		for bits := range prefix.Bits() {
-			keys = append(keys, netip.PrefixFrom(prefix.Addr(), bits).Masked().String())
+			keys = append(keys, head+netip.PrefixFrom(prefix.Addr(), bits).Masked().String())
 		}
 	}
 	_, isNamed := r.KeyThresholds[r.listEntries(key)[0]]
@@ -127,7 +132,19 @@ func (r Rule) appliesTo(key string) bool {
 		}
 	}
 	_, isListed := r.findThresholds(key)
-	return isListed || r.IsBelow() || r.Above > 0 && !r.isListedOnly
+	return isListed || r.IsBelow() || r.Above > 0 && !r.isListedOnly && (r.Key != "" || r.isRanked(key))
+}
+
+// hasPrefixEntries reports whether an entry can name a prefix of several keys. It is then the last field.
+func (r Rule) hasPrefixEntries() bool {
+	return r.ranksAddresses() || r.Dimension == traffic.CustomerSrcPrefix || r.Dimension == traffic.DstPortSrcPrefix
+}
+
+// cutPrefix returns that field of key, and the text before it, such as "acme+".
+func (r Rule) cutPrefix(key string) (head string, _ netip.Prefix, isAddress bool) {
+	head = key[:strings.LastIndex(key, traffic.FieldSeparator)+1]
+	prefix, isAddress := parsePrefix(key[len(head):])
+	return head, prefix, isAddress && r.hasPrefixEntries()
 }
 
 func (r Rule) ranksAddresses() bool {
@@ -215,7 +232,7 @@ func (r Rule) normalizeEntries() (Rule, error) {
 			return r, fmt.Errorf("the threshold of %q is %g, outside [%g, %g]", text, above, minThreshold, maxThreshold)
 		case thresholds[entry] != 0 || isExcepted:
 			return r, fmt.Errorf("%q is named twice in thresholds and except", entry)
-		case isAnyGroup && r.By != "" && r.ranksAddresses() && !r.isRanked(key):
+		case isAnyGroup && r.By != "" && !r.isRanked(key):
 			return r, fmt.Errorf("thresholds: %q has another length than the rule's keys, so it needs its group, as in GROUP+%s", text, key)
 		}
 		thresholds[entry] = above
@@ -228,13 +245,13 @@ func (r Rule) normalizeEntries() (Rule, error) {
 
 // isRanked reports whether a ranking of the rule's addresses can have key.
 func (r Rule) isRanked(key string) bool {
-	prefix, isAddress := parsePrefix(key)
+	_, prefix, isAddress := r.cutPrefix(key)
 	return !isAddress || prefix.Bits() == r.findPrefixLength(prefix.Addr())
 }
 
 // findPrefixLength returns that of the rule's key that has address.
 func (r Rule) findPrefixLength(address netip.Addr) int {
-	switch isSource := r.Dimension == traffic.SrcPrefix; {
+	switch isSource := r.Dimension != traffic.DstAddr; {
 	case isSource && address.Is4():
 		return cmp.Or(r.PrefixLength, traffic.IPv4PrefixBits)
 	case isSource:
@@ -284,8 +301,8 @@ func (r Rule) normalizeEntryKey(key string) string {
 	return query.NormalizeKey(r.Dimension, key)
 }
 
-// checkGroupedEntries fails if one of the KeyThresholds of a rule with By names an unknown region or customer. No answer
-// shows that, since an unknown group counts as idle, and the key of "*+KEY" is only ranked.
+// checkGroupedEntries fails if one of the KeyThresholds of a rule with By names an unknown group or customer. No answer
+// shows that, since the keys of "GROUP+*" and "*+KEY" are only ranked.
 func (r Rule) checkGroupedEntries(cluster Cluster) error {
 	if r.By == "" || len(r.KeyThresholds) == 0 {
 		return nil
@@ -295,6 +312,11 @@ func (r Rule) checkGroupedEntries(cluster Cluster) error {
 		return err
 	}
 	current, firstEntry, cause := cluster.ReadCatalog(), "", ""
+	labelName, isLabel := strings.CutPrefix(r.By, traffic.LabelAttributePrefix)
+	isLabelValue := map[string]bool{wildcard: true, traffic.NoneName: true}
+	if isLabel {
+		current.VisitLabels(func(_, _, _ string, labels traffic.Labels) { isLabelValue[labels[labelName]] = true })
+	}
 	for entry := range r.KeyThresholds {
 		if firstEntry != "" && entry > firstEntry {
 			continue
@@ -302,6 +324,10 @@ func (r Rule) checkGroupedEntries(cluster Cluster) error {
 		switch group, key, _ := strings.Cut(entry, traffic.FieldSeparator); {
 		case r.By == traffic.RegionAttribute && group != wildcard && !current.HasRegion(r.selectGroup(group).Region):
 			firstEntry, cause = entry, "whose group is no region of the fleet"
+		case isLabel && !isLabelValue[group]:
+			firstEntry, cause = entry, "whose group is no value of the label "+labelName
+		case group == wildcard && !r.isRanked(key): // An earlier release has accepted that for a pair.
+			firstEntry, cause = entry, "which has another length than the rule's keys, and so needs its group"
 		case group == wildcard && r.Dimension.HasCustomer():
 			if _, err := r.Dimension.ParseKey(key, customers); errors.Is(err, traffic.ErrUnknownCustomer) {
 				firstEntry, cause = entry, "which is not in the customer map"

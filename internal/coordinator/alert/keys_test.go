@@ -82,3 +82,14 @@ func TestMappedAddressInAnEntryNamesTheIPv4Address(t *testing.T) {
 		t.Errorf("the entries are %v and %v, expected their IPv4 forms", actual.KeyThresholds, actual.Except)
 	}
 }
+
+func TestRuleThatReleaseFourCannotDecodeNeedsItsFeatureVersion(t *testing.T) {
+	filtered, pair, layered, old := portRule, portRule, portRule, portRule
+	filtered.Filters, layered.Layer, old.Dimension = map[traffic.Dimension]string{traffic.TTL: "1"}, "flows", traffic.SrcCountry
+	pair.Dimension = traffic.NewDimension(traffic.DstAddr.Fields()[0], traffic.TTL.Fields()[0])
+	for index, rule := range []alert.Rule{old, filtered, pair, layered} {
+		if actual := rule.NeedsFourthFeatureVersion(); actual != (index > 0) {
+			t.Errorf("NeedsFourthFeatureVersion() = %t for %+v", actual, rule)
+		}
+	}
+}

@@ -47,7 +47,7 @@ func (e ruleProgress) advanceTo(epoch traffic.Epoch, now time.Time) ruleProgress
 	e.Minutes.LoweredEpoch = cmp.Or(e.Minutes.LoweredEpoch, min(e.Epoch+1, traffic.EpochAt(now)-lateEpochCount))
 	e.FirstCountedEpoch = cmp.Or(e.FirstCountedEpoch, epoch)
 	if now.Sub(e.SkippedAt) >= lateAlertDuration {
-		e.SkippedEpoch, e.SkippedAt = 0, time.Time{}
+		e.SkippedEpoch, e.SkippedAt, e.SkippedCause = 0, time.Time{}, ""
 	}
 	if now.Sub(e.SplitAt) >= lateAlertDuration {
 		e.SplitEpoch, e.SplitAt = 0, time.Time{}
@@ -61,10 +61,10 @@ func IsTooLate(epoch traffic.Epoch, now time.Time) bool {
 	return epoch <= traffic.EpochAt(now)-lateEpochCount
 }
 
-// recordSkipped gives the rule the error of checkSkipped.
-func (e evaluator) recordSkipped(epoch traffic.Epoch, now time.Time) {
+// recordSkipped gives the rule the error of checkSkipped. cause is as in ruleProgress.
+func (e evaluator) recordSkipped(epoch traffic.Epoch, cause string, now time.Time) {
 	evaluation := e.state.Evaluations[e.rule.Name]
-	evaluation.SkippedEpoch, evaluation.SkippedAt = max(evaluation.SkippedEpoch, epoch), now
+	evaluation.SkippedEpoch, evaluation.SkippedAt, evaluation.SkippedCause = max(evaluation.SkippedEpoch, epoch), now, cause
 	e.state.Evaluations[e.rule.Name] = evaluation
 }
 
@@ -72,7 +72,8 @@ func (e ruleProgress) checkSkipped() error {
 	if e.SkippedEpoch == 0 {
 		return nil
 	}
-	return fmt.Errorf("traffic up to %s was reported too late for this rule, or without the samples that it needs, as after the restart of an edge, so a flood may have fired no alert", e.SkippedEpoch.End().UTC().Format(time.RFC3339))
+	cause := cmp.Or(e.SkippedCause, "was reported too late for this rule, or without the samples that it needs, as after the restart of an edge")
+	return fmt.Errorf("traffic up to %s %s, so a flood may have fired no alert", e.SkippedEpoch.End().UTC().Format(time.RFC3339), cause)
 }
 
 // findNewestEpoch returns the last epoch that any rule has evaluated.
@@ -157,12 +158,13 @@ func (s *storedState) evaluateNextLate(ctx context.Context, evaluators []evaluat
 		return false
 	}
 	listed := revisions[revised]
-	evaluated, isRevised := listed.sumRevisions(), s.isRevised(revised, listed)
+	evaluated, revisedShards := listed.sumRevisions(), s.listRevisedShards(revised, listed)
 	attempt := attempts.findAttempt(revised, listed.sumRevisions())
 	isLastPull := attempt.incompleteCount == len(pullRetryDelays)
 	var errs error
 	for _, e := range evaluators {
 		if first := s.Evaluations[e.rule.Name].FirstEpoch; first != 0 && first <= revised {
+			isRevised := slices.ContainsFunc(revisedShards, func(shard int) bool { return e.source.mayContainEdges(shard, nil, revised) })
 			revision, err := e.evaluateLateEpoch(ctx, revised, isRevised, isLastPull, now)
 			// A rule whose edges are all on absent shards must not keep the listed revisions unevaluated, since their
 			// minute would become due and give the other rules an error. The return of such a shard revises the epoch.
@@ -181,7 +183,7 @@ func (s *storedState) evaluateNextLate(ctx context.Context, evaluators []evaluat
 		attempt.incompleteCount++
 	}
 	if errors.Is(errs, errEpochDeleted) {
-		for shard := range listed {
+		for _, shard := range revisedShards {
 			s.Minutes.addOffset(shard, revised, -1) // Its minute becomes due.
 		}
 	}
@@ -191,7 +193,7 @@ func (s *storedState) evaluateNextLate(ctx context.Context, evaluators []evaluat
 }
 
 // evaluateLateEpoch returns the highest revision for which another attempt would give the same result, and the error of its query.
-// isRevised is false if a shard has only returned, with the revision that was evaluated.
+// isRevised is false if the shards of the rule's scope have the revisions that were evaluated.
 func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, isRevised, isLastPull bool, now time.Time) (uint64, error) {
 	candidates, err := e.findCandidates(ctx, &epoch)
 	if errors.Is(err, query.ErrUnavailable) || ctx.Err() != nil {
@@ -205,28 +207,36 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 			isEvaluated = expired.summaryCount <= evaluation.EvaluatedSummaries.findCount(epoch) || !isRevised && epoch < evaluation.FirstCountedEpoch
 		}
 		if errors.Is(err, query.ErrNotFound) && !errors.Is(err, query.ErrEmptyScope) && !isEvaluated {
-			e.recordSkipped(epoch, now)
+			e.recordSkipped(epoch, "", now)
 			if !e.source.isPulling() {
 				err = errors.Join(err, errEpochDeleted)
 			}
 		}
 		return math.MaxUint64, err
 	}
-	if isRevised && e.mayLackFlood(ctx, candidates, isLastPull) {
-		e.recordSkipped(epoch, now)
+	if isRevised {
+		e.recordUnread(ctx, candidates, isLastPull, now)
 	}
 	e.recordSummaries(candidates)
 	// The rules of its time have evaluated these summaries, and a later threshold does not apply to them.
-	if !isRevised && epoch.End().Before(e.state.ConfiguredAt) || epoch < e.labelEpoch {
+	if !isRevised && (epoch.End().Before(e.state.ConfiguredAt) || epoch < e.labelEpoch) {
 		return math.MaxUint64, nil
 	}
+	fire := e.fireLate
+	// The catalog has only the present labels, under which the traffic may not have been in the scope at its time.
+	if epoch < e.labelEpoch {
+		fire = e.recordRelabeled
+	}
 	if loss := e.describeLoss(candidates); !e.rule.IsBelow() && loss.Upper > loss.Above {
-		e.fireLate(loss, now)
+		fire(loss, now)
 	}
 	e.state.Evaluations[e.rule.Name] = e.state.Evaluations[e.rule.Name].recordLateSplit(e.rule, candidates, now)
 	alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's other errors.
-	for _, alert := range e.selectHeld(alerts) {
-		e.fireLate(alert, now)
+	if epoch >= e.labelEpoch {
+		alerts = e.selectHeld(alerts)
+	}
+	for _, alert := range alerts {
+		fire(alert, now)
 	}
 	switch {
 	case isRevised && !candidates.IsPulled && !e.source.isPulling() && slices.ContainsFunc(candidates.Coverage.Missing, isDeleted):
@@ -252,6 +262,13 @@ func (s *storedState) hasNotified(alert Alert) bool {
 func (e evaluator) fireLate(alert Alert, now time.Time) {
 	if !e.state.hasNotified(alert) {
 		e.storeLate(alert, now)
+	}
+}
+
+// recordRelabeled gives the rule an error in place of alert, unless that has been notified.
+func (e evaluator) recordRelabeled(alert Alert, now time.Time) {
+	if !e.state.hasNotified(alert) {
+		e.recordSkipped(alert.Epoch, fmt.Sprintf("has %q past the threshold, but was reported after a change of the rule's labels", alert.FormatSubject()), now)
 	}
 }
 

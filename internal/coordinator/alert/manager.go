@@ -107,6 +107,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 		inputs := stepInputs{now: now, rulesChangedAt: m.compiledAt, sources: sources, attempts: m.lateAttempts, startBudget: startLateBudget, panics: m.Panics}
 		if len(state.Rules) > 0 {
 			inputs.revisions, inputs.minutes = listRevisions(), m.Feed.ListMinutes()
+			inputs.activations = m.Cluster.ReadCatalog().Recoveries().Activations
 		}
 		state.evaluate(ctx, inputs)
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -194,7 +195,7 @@ func (s *storedState) beginMinute(minute traffic.Epoch, evaluators []evaluator, 
 		}
 		for _, e := range evaluators {
 			if first := s.Evaluations[e.rule.Name].FirstEpoch; first != 0 && first <= lastEpoch && e.source.mayContainEdges(shard, listed.LateEdges, minute) {
-				e.recordSkipped(lastEpoch, inputs.now)
+				e.recordSkipped(lastEpoch, "", inputs.now)
 			}
 		}
 	}
@@ -228,7 +229,6 @@ func (e evaluator) evaluateMinute(ctx context.Context, minute traffic.Epoch, now
 	e.state.Evaluations[e.rule.Name] = progress.recordLateSplit(e.rule, candidates, now)
 	alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's other errors.
 	for _, alert := range alerts {
-		// An edge that covers only a part of the minute is not in CoveredCount.
 		alert.IsMinuteMean, alert.IsRateUnknown = true, false
 		e.fireLate(alert, now)
 	}
@@ -250,6 +250,13 @@ func (q minuteQuerier) Query(ctx context.Context, request query.Request) (*query
 	if err != nil {
 		return nil, err
 	}
+	// An edge that has restarted or left has lost its samples, but has sent its rows.
+	if sums.IsPulled && len(listUnreadGaps(sums, true)) > 0 {
+		request.ShouldReadRows = true
+		if fromRows, err := q.querier.Query(ctx, request); err == nil && fromRows.ComputeCoveredSeconds() > sums.ComputeCoveredSeconds() {
+			sums = fromRows
+		}
+	}
 	return computeMeans(sums, epoch, sums.End.Sub(sums.Start)), nil
 }
 
@@ -259,6 +266,14 @@ func computeMeans(sums *query.Answer, epoch traffic.Epoch, duration time.Duratio
 	means.Epoch, means.Results = epoch, slices.Clone(sums.Results)
 	means.MaxOmittedEstimate *= scale
 	means.CutOff *= scale
+	means.Total *= scale
+	means.Coverage.Degraded = slices.Clone(sums.Coverage.Degraded)
+	for index := range means.Coverage.Degraded {
+		gap := &means.Coverage.Degraded[index]
+		for _, count := range []*uint64{&gap.LostPackets, &gap.LostSamples, &gap.UnsampledPackets, &gap.ExcessPackets} {
+			*count = uint64(math.Ceil(float64(*count) * scale))
+		}
+	}
 	for index := range means.Results {
 		result := &means.Results[index]
 		for _, count := range []*float64{&result.Estimate, &result.Lower, &result.Upper, &result.Uncounted, &result.SplitLoss, &result.SplitExcess} {

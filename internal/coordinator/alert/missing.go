@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -19,6 +20,9 @@ import (
 // maxNewGapCount limits the queries of single edges for one rule and epoch.
 const maxNewGapCount = 256
 
+// maxUnknownGapEpochCount is how long unknown rates may keep an alert from clearing before its rule has an error. It exceeds the lifetime of a cached pull.
+const maxUnknownGapEpochCount = 12
+
 // unreachableReasons mark an edge that reported an epoch, and did not answer its pull.
 var unreachableReasons = []traffic.Reason{pull.ReasonUnreachable, pull.ReasonTimeout, pull.ReasonNotRetained}
 
@@ -26,7 +30,7 @@ var errUnknownGap = errors.New("the rates of the missing edges are unknown")
 
 // namesEveryGap reports whether answer is partial only through the edges that it names.
 func namesEveryGap(answer *query.Answer) bool {
-	return !answer.Partial || !answer.Coverage.IsRosterUnconfirmed && len(answer.Coverage.Missing)+len(answer.Coverage.Degraded) > 0
+	return !answer.Partial || !answer.Coverage.IsRosterUnconfirmed && len(answer.Uncovered) == 0 && len(answer.Coverage.Missing)+len(answer.Coverage.Degraded) > 0
 }
 
 // hasUpperBound reports whether the upper bounds of answer hold for its whole scope. They include
@@ -79,6 +83,10 @@ func (a *Alert) assumeConflictsCarryKey(answer *query.Answer) {
 // updateMissingRates advances the MissingRates of alerts to the epoch of answer. An alert for which
 // that fails keeps its MissingRatesEpoch, so it does not clear, and the next step tries again.
 func (e evaluator) updateMissingRates(ctx context.Context, alerts []Alert, answer *query.Answer) {
+	if answer.CountsFlows() {
+		e.updateFlowRates(ctx, alerts, answer)
+		return
+	}
 	isMissing := collectMissing(answer)
 	newGapsByEpoch := map[traffic.Epoch]*newGaps{}
 	for index := range alerts {
@@ -101,17 +109,28 @@ func (e evaluator) updateMissingRates(ctx context.Context, alerts []Alert, answe
 		if alert.Base != nil {
 			maps.DeleteFunc(rates, func(edge string, _ float64) bool { return slices.Contains(alert.Base.SuspectedEdges, edge) })
 		}
+		unprovedEdges := slices.Clone(alert.UnprovedEdges)
 		for edge, counts := range gaps.counts {
 			// The edge may have lost the flood's packets before it stopped.
-			rates[edge] = max(rates[edge], e.rule.convertToRate(counts.Results[index].Estimate)+e.rule.computeUncountedRate(counts, index))
+			estimate, uncounted := e.rule.convertToRate(counts.Results[index].Estimate), e.rule.computeUncountedRate(counts, index)
+			if counts.IsCut && uncounted > 0 {
+				uncounted = max(min(uncounted, gaps.boundByEvidence(alert, edge)-estimate), e.rule.computeLossRate(counts.Coverage.Degraded...))
+				if len(gaps.unansweredEdges) > 1 && uncounted > estimate {
+					unprovedEdges = append(unprovedEdges, edge)
+				}
+			}
+			rates[edge] = max(rates[edge], estimate+uncounted)
 		}
 		suspectedEdges := e.listSuspectedCutEdges(gaps, alert, index)
 		for _, edge := range gaps.unreadEdges {
 			if rates[edge] > 0 {
 				continue
 			}
-			rates[edge] = e.inferRate(alert, edge, gaps.others.Results[index], gaps.evidence[alert.computeID()])
-			if gaps.isAmbiguous && rates[edge] >= alert.ClearBelow {
+			switch rates[edge] = e.inferRate(alert, index, edge, gaps); {
+			case gaps.isBaseDeleted && math.IsInf(gaps.boundByEvidence(alert, edge), 1):
+				unprovedEdges = append(unprovedEdges, edge)
+			case !gaps.isExcluded[edge] && rates[edge] >= minCutShare*alert.ClearBelow,
+				!gaps.isBaseDeleted && len(gaps.unansweredEdges) > 1 && rates[edge] >= alert.ClearBelow:
 				suspectedEdges = append(suspectedEdges, edge)
 			}
 		}
@@ -119,7 +138,8 @@ func (e evaluator) updateMissingRates(ctx context.Context, alerts []Alert, answe
 		maps.DeleteFunc(rates, func(edge string, rate float64) bool {
 			return !isMissing[edge] && answer.Epoch > alert.RiseEpoch || rate <= 0
 		})
-		alert.MissingRates = rates
+		slices.Sort(unprovedEdges)
+		alert.MissingRates, alert.UnprovedEdges = rates, slices.DeleteFunc(slices.Compact(unprovedEdges), func(edge string) bool { return rates[edge] == 0 })
 		if suspectedEdges != nil && alert.Base != nil {
 			// The alert cannot clear with them anyway. It keeps its base, in which the true carrier may yet answer.
 			alert.Base = &BaseRates{alert.Base.Estimate, alert.Base.Lower, alert.Base.Uncounted, slices.Sorted(slices.Values(suspectedEdges))}
@@ -133,21 +153,44 @@ func (e evaluator) updateMissingRates(ctx context.Context, alerts []Alert, answe
 type newGaps struct {
 	// counts has the answers of single edges in the base epoch.
 	counts map[string]*query.Answer
-	// unreadEdges cannot be counted there any more. If there are any, others counts the
-	// remaining edges: in the base epoch or, if that is deleted, in the newest.
-	unreadEdges []string
-	others      *query.Answer
-	// isAmbiguous is set if several edges have not answered the pull of others.
-	isAmbiguous bool
+	// unreadEdges cannot be counted there any more. If there are any, others counts the scope: in the base epoch or, if
+	// isBaseDeleted is set, in the newest. A cached pull still counts an edge that has stopped since, so isExcluded has those that others lacks.
+	unreadEdges   []string
+	others        *query.Answer
+	isExcluded    map[string]bool
+	isBaseDeleted bool
+	// loads has the last total count of each of unreadEdges.
+	loads map[string]float64
+	// unansweredEdges have not answered a pull of the scope in the base epoch.
+	unansweredEdges []string
 	// mayImproveCuts is set if a repeated pull may narrow the answers in counts that have IsCut.
 	mayImproveCuts bool
-	// evidence is by the ID of an alert. It is read only if the base epoch is deleted.
+	// evidence is by the ID of an alert. It is read only if the base epoch is deleted, or there are several unansweredEdges.
 	evidence map[string]*evidence.Evidence
 }
 
-// inferRate returns the most that an unread edge is taken to have carried: the part
-// of the alert's rate that the other edges lack, within what the evidence leaves for the edge.
-func (e evaluator) inferRate(alert *Alert, edge string, others query.Result, found *evidence.Evidence) float64 {
+// boundByEvidence returns the most that the alert's evidence leaves for edge, or infinity. The evidence is older than
+// the base epoch, so while that is retained, it decides only if it gives half of the base rate to the other unansweredEdges.
+func (g *newGaps) boundByEvidence(alert *Alert, edge string) float64 {
+	found, explainedRate := g.evidence[alert.computeID()], 0.0
+	for _, other := range g.unansweredEdges {
+		if other != edge {
+			explainedRate += found.BoundEdgeRate(other)
+		}
+	}
+	if !g.isBaseDeleted && (alert.Base == nil || explainedRate < alert.Base.Estimate/2) {
+		return math.Inf(1)
+	}
+	return found.BoundEdgeRate(edge)
+}
+
+// inferRate returns the most that an unread edge is taken to have carried: the part of the alert's rate that the
+// other edges lack, within the edge's load and what the evidence leaves for it. index is that of alert in the results of gaps.
+func (e evaluator) inferRate(alert *Alert, index int, edge string, gaps *newGaps) float64 {
+	var others query.Result
+	if gaps.isExcluded[edge] {
+		others = gaps.others.Results[index]
+	}
 	rate, uncounted := max(alert.Estimate, alert.Above), 0.0
 	if alert.Base != nil {
 		uncounted = max(alert.Base.Uncounted-e.rule.convertToRate(others.Uncounted), 0)
@@ -155,7 +198,7 @@ func (e evaluator) inferRate(alert *Alert, edge string, others query.Result, fou
 			return uncounted
 		}
 	}
-	return min(rate, found.BoundEdgeRate(edge)) + uncounted
+	return min(rate, e.rule.convertToRate(gaps.loads[edge]), gaps.boundByEvidence(alert, edge)) + uncounted
 }
 
 // readNewGaps returns the edges that are missing from answer and were covered in baseEpoch.
@@ -164,34 +207,78 @@ func (e evaluator) readNewGaps(ctx context.Context, alerts []Alert, baseEpoch tr
 	if err != nil {
 		return nil, err
 	}
-	mayImprove, err := e.narrowCutCounts(ctx, alerts, min(baseEpoch, answer.Epoch-1), counts)
-	if err != nil {
+	gaps := &newGaps{counts: counts, others: answer, loads: map[string]float64{}}
+	if err := e.narrowCutCounts(ctx, alerts, min(baseEpoch, answer.Epoch-1), gaps); err != nil {
 		return nil, err
 	}
-	gaps, isBaseDeleted := &newGaps{counts: counts, others: answer, mayImproveCuts: mayImprove && answer.Epoch-baseEpoch < maxRepeatEpochCount}, false
+	gaps.mayImproveCuts = gaps.mayImproveCuts && answer.Epoch-baseEpoch < maxRepeatEpochCount
 	for edge, edgeCounts := range counts {
 		if edgeCounts == nil || edgeCounts.IsPulled && edgeCounts.Coverage.CoveredCount == 0 {
-			gaps.unreadEdges, isBaseDeleted = append(gaps.unreadEdges, edge), isBaseDeleted || edgeCounts == nil
+			gaps.unreadEdges, gaps.isBaseDeleted = append(gaps.unreadEdges, edge), gaps.isBaseDeleted || edgeCounts == nil
 			delete(counts, edge)
 		}
 	}
+	loadEpoch := answer.Epoch
 	switch {
 	case baseEpoch >= answer.Epoch:
 		// The first evaluation of this epoch has inferred their rates, or has fired the alert without them.
 		gaps.unreadEdges = nil
-	case isBaseDeleted:
-		gaps.evidence, err = e.source.readEvidence(ctx, alerts)
-	case len(gaps.unreadEdges) > 0:
-		e.querier = e.source.selectRenewedPulls()
-		if gaps.others, err = e.countAlerts(ctx, e.rule, alerts, baseEpoch); err == nil {
-			isAnswered := func(gap query.Gap) bool { return !slices.Contains(unreachableReasons, gap.Reason) }
-			gaps.isAmbiguous = len(slices.DeleteFunc(slices.Clone(gaps.others.Coverage.Missing), isAnswered)) > 1
+	case len(gaps.unreadEdges) > 0 && !gaps.isBaseDeleted:
+		e.querier, loadEpoch = e.source.selectRenewedPulls(), baseEpoch
+		if gaps.others, err = e.countAlerts(ctx, e.rule, alerts, baseEpoch); err != nil {
+			return nil, err
+		}
+		gaps.unansweredEdges = listUnanswered(gaps.others)
+	}
+	gaps.isExcluded = collectMissing(gaps.others)
+	for _, edge := range gaps.unreadEdges {
+		gaps.loads[edge] = e.source.readEdgeLoad(ctx, edge, loadEpoch)
+	}
+	if gaps.isBaseDeleted && len(gaps.unreadEdges) > 0 || len(gaps.unansweredEdges) > 1 {
+		if gaps.evidence, err = e.source.readEvidence(ctx, alerts); err != nil {
+			return nil, err
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
 	return gaps, nil
+}
+
+// listUnanswered returns the edges that have reported the epoch of pulled, and have not answered its pull.
+func listUnanswered(pulled *query.Answer) (edges []string) {
+	for _, gap := range pulled.Coverage.Missing {
+		if slices.Contains(unreachableReasons, gap.Reason) {
+			edges = append(edges, gap.Edge)
+		}
+	}
+	return edges
+}
+
+// selectEdge returns the rule whose scope is the part of the rule's scope on edge.
+func (e evaluator) selectEdge(edge string) Rule {
+	rule := e.rule
+	rule.Region, rule.Edge = "", edge
+	// Labels that a pushed table can answer select whole regions. With them, a single edge would be pulled.
+	if !e.source.isPulling() {
+		rule.MatchLabels = nil
+	}
+	return rule
+}
+
+// checkMissingRates fails if the alert would clear but for missing edges whose rates are not known.
+func (a Alert) checkMissingRates() error {
+	if a.IsBelow() || a.IsLate() || a.Upper >= a.ClearBelow {
+		return nil
+	}
+	provedRate := a.Upper + a.sumMissingRates()
+	for _, edge := range a.UnprovedEdges {
+		provedRate -= a.MissingRates[edge]
+	}
+	switch {
+	case provedRate < a.ClearBelow && len(a.UnprovedEdges) > 0:
+		return fmt.Errorf("key %q does not clear, since it is unknown whether the missing edge %s has carried it; start or remove that edge", a.Key, a.UnprovedEdges[0])
+	case a.MissingRatesEpoch != 0 && a.Epoch-a.MissingRatesEpoch > maxUnknownGapEpochCount:
+		return fmt.Errorf("key %q does not clear, since %w", a.Key, errUnknownGap)
+	}
+	return nil
 }
 
 // countNewGaps returns, for each edge that is missing from answer and was covered in
@@ -235,10 +322,7 @@ func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch t
 		return nil, errUnknownGap
 	}
 	for edge := range isNewGap {
-		edgeRule := e.rule
-		edgeRule.Region = ""
-		edgeRule.Edge = edge
-		counts, err := e.countAlerts(ctx, edgeRule, alerts, baseEpoch)
+		counts, err := e.countAlerts(ctx, e.selectEdge(edge), alerts, baseEpoch)
 		switch {
 		case errors.Is(err, query.ErrBadRequest): // The edge was enrolled after baseEpoch.
 		case err != nil:

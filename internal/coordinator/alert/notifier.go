@@ -194,9 +194,11 @@ func (s *storedState) dropResolved(sent []Alert, now time.Time) {
 			kept = append(kept, alert)
 		}
 	}
-	excess := kept[:max(len(kept)-maxResolvedCount, 0)]
+	slices.Reverse(kept)
+	excess := kept[countWithinWeight(kept, maxResolvedCount):]
+	slices.Reverse(excess)
 	slices.SortStableFunc(excess, func(a, b Alert) int { return a.Since.Compare(b.Since) })
-	excess = excess[min(owedCount, len(excess)):]
+	excess = excess[countWithinWeight(excess, owedCount):]
 	isDropped := map[resolutionKey]bool{}
 	for _, alert := range slices.Concat(expired, excess) {
 		isDropped[alert.buildResolutionKey()] = true

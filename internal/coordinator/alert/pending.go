@@ -92,7 +92,7 @@ func (s *storedState) dropRuns(now time.Time) {
 		findLast := func(key string) traffic.Epoch { return runs[key][len(runs[key])-1].Last }
 		keys := slices.SortedFunc(maps.Keys(runs), func(a, b string) int { return cmp.Or(cmp.Compare(findLast(b), findLast(a)), cmp.Compare(a, b)) })
 		for rank, key := range keys {
-			if rank >= 2*s.countSlots() || findLast(key) < traffic.EpochAt(now)-lateEpochCount {
+			if rank >= 2*s.countSlots(name) || findLast(key) < traffic.EpochAt(now)-lateEpochCount {
 				delete(runs, key)
 			}
 		}

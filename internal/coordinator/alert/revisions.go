@@ -3,6 +3,7 @@ package alert
 import (
 	"maps"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -15,6 +16,8 @@ type feedCursor struct {
 	// ShardRevisions holds the parts of the last such revision that every rule has evaluated. It keeps that of a shard that is absent since.
 	ShardRevisions map[traffic.Epoch]ShardRevisions `json:"shard_revisions,omitempty"`
 	Minutes        minuteCursor                     `json:"minutes,omitzero"`
+	// Generations has, by shard, the last activation for which ShardRevisions was corrected. It is nil in the state of an earlier release.
+	Generations map[int]uint64 `json:"generations,omitempty"`
 }
 
 // ShardRevisions has the revision of one epoch on each reachable shard that stores it, by shard number.
@@ -27,21 +30,44 @@ func (r ShardRevisions) sumRevisions() (sum uint64) {
 	return sum
 }
 
-// isRevised reports whether some shard of listed has another revision of epoch than the rules have evaluated.
-func (s *storedState) isRevised(epoch traffic.Epoch, listed ShardRevisions) bool {
+// listRevisedShards returns the shards of listed that have another revision of epoch than the rules have evaluated.
+func (s *storedState) listRevisedShards(epoch traffic.Epoch, listed ShardRevisions) (shards []int) {
 	for shard, revision := range listed {
 		if revision != s.ShardRevisions[epoch][shard] {
-			return true
+			shards = append(shards, shard)
 		}
 	}
-	return false
+	return shards
+}
+
+func (s *storedState) isRevised(epoch traffic.Epoch, listed ShardRevisions) bool {
+	return len(s.listRevisedShards(epoch, listed)) > 0
+}
+
+// forgetReplacedShards marks as unevaluated each epoch that a newly activated generation of a shard may have with other
+// summaries. Its revision only counts them, so it can equal that of the generation that the rules have evaluated.
+func (s *storedState) forgetReplacedShards(activations []catalog.ShardActivation) {
+	known := s.Generations
+	s.Generations = map[int]uint64{catalog.FirstShard: 0}
+	for _, activation := range activations {
+		s.Generations[activation.Shard] = activation.Generation
+		for epoch, evaluated := range s.ShardRevisions {
+			if known != nil && known[activation.Shard] < activation.Generation && epoch >= activation.LostEpoch {
+				delete(evaluated, activation.Shard)
+			}
+		}
+	}
 }
 
 // raiseRevision records that the rules have evaluated epoch up to the sum evaluated, which is at most that of listed.
 func (s *storedState) raiseRevision(epoch traffic.Epoch, listed ShardRevisions, evaluated uint64) {
 	s.Revisions[epoch] = max(s.Revisions[epoch], evaluated)
 	if evaluated == listed.sumRevisions() && s.isRevised(epoch, listed) {
-		s.ShardRevisions[epoch] = listed
+		// A shard that has deleted the epoch has its minute in history, which must not become due.
+		merged := ShardRevisions{}
+		maps.Copy(merged, s.ShardRevisions[epoch])
+		maps.Copy(merged, listed)
+		s.ShardRevisions[epoch] = merged
 	}
 }
 

@@ -175,3 +175,18 @@ func TestRetriesOfAPullEndOnceItsEdgeHasLeft(t *testing.T) {
 		}
 	}
 }
+
+// A restored shard returns with another summary at the revision that was evaluated, after a change of the rules.
+func TestFloodOfARestoredShardFiresAtAnEvaluatedRevision(t *testing.T) {
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+	calm, revisions := newEdgeEpoch(0, 0), alert.ShardRevisions{0: 1, 1: 1}
+	c.stepEach(calm, setRevisions(newEdgeEpoch(0, missing), revisions), calm)
+	rule, manager := portRule, c.newManager(c)
+	rule.Above, manager.ReadClock = 200, time.Now
+	testkit.RequireNoError(t, manager.Configure(t.Context(), alert.Config{Rules: []alert.Rule{rule}}))
+	c.stepEach(calm)
+	c.dependencies.Recoveries = &catalog.Recoveries{Activations: []catalog.ShardActivation{{Shard: 1, Generation: 1, LostEpoch: c.firstEpoch}}}
+	c.backfill(1, setRevisions(newEdgeEpoch(missing, 500), revisions))
+	c.stepEach(calm)
+	c.expectLateAlert(1, 1)
+}

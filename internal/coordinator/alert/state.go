@@ -31,6 +31,8 @@ type storedState struct {
 	lastSequence  uint64
 	// indexes has the positions in Alerts, by rule. It is nil outside a change.
 	indexes map[string]*ruleIndex
+	// slotCounts caches the results of countSlots.
+	slotCounts map[string]int
 }
 
 // stateHead is the part of the state that belongs to no rule.
@@ -60,6 +62,8 @@ type ruleProgress struct {
 	EvaluatedSummaries *EpochCounts  `json:"evaluated_summaries,omitempty"`
 	FirstCountedEpoch  traffic.Epoch `json:"first_counted_epoch,omitempty"`
 	Minutes            minuteLimits  `json:"scan,omitzero"`
+	// SkippedCause completes "traffic up to TIME" in the error of SkippedEpoch. It is empty for traffic that was reported too late.
+	SkippedCause string `json:"skipped_cause,omitempty"`
 }
 
 // findIndex returns the positions of the named rule's alerts.
@@ -151,5 +155,5 @@ func (s *storedState) replaceConfig(config Config, now time.Time) {
 		}
 	}
 	s.Config, s.ConfiguredAt, s.isConfigChanged, s.Minutes.RuleIndex = config, now, true, 0
-	s.ConfigVersion++
+	s.ConfigVersion, s.slotCounts = s.ConfigVersion+1, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert/evidence"
 	"github.com/rivermark/sketchmon/internal/panicguard"
 	"github.com/rivermark/sketchmon/internal/stats/baseline"
@@ -26,6 +27,8 @@ type stepInputs struct {
 	sources   []source
 	revisions map[traffic.Epoch]ShardRevisions
 	minutes   map[int]ShardMinutes
+	// activations has the last recovery of each shard.
+	activations []catalog.ShardActivation
 	// attempts only orders the late epochs, so a new leader begins without any.
 	attempts lateAttempts
 	// startBudget returns a function that reports whether there is time for a further late epoch or minute.
@@ -51,6 +54,10 @@ type source interface {
 	isInterrupted(Alert) bool
 	// readEdgeLimit returns the most that an edge adds to a key: the largest count in its table, or without one its pushed total.
 	readEdgeLimit(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error)
+	// readEdgeLoad returns the total count of edge in epoch or, if it has no summary of that, its last one. It returns infinity if that is unknown.
+	readEdgeLoad(ctx context.Context, edge string, epoch traffic.Epoch) float64
+	// isEdgeCovered reports whether edge is covered in epoch itself, which a mean of flows does not show.
+	isEdgeCovered(ctx context.Context, edge string, epoch traffic.Epoch) bool
 	// readEvidence returns the stored evidence of alerts, by ID.
 	readEvidence(ctx context.Context, alerts []Alert) (map[string]*evidence.Evidence, error)
 	// findLabelEpoch returns the first epoch from which the rule's labels have had their present values, or 0.
@@ -78,6 +85,9 @@ func (s *storedState) evaluate(ctx context.Context, inputs stepInputs) {
 	}
 	s.dropRuns(now)
 	newest := s.findNewestEpoch()
+	if len(s.Rules) > 0 {
+		s.forgetReplacedShards(inputs.activations)
+	}
 	s.lowerRevisions(inputs.revisions, traffic.EpochAt(now)-lateEpochCount)
 	if sum := inputs.revisions[newest].sumRevisions(); evaluatedCounts[newest] == len(s.Rules) && sum > s.Revisions[newest] {
 		s.raiseRevision(newest, inputs.revisions[newest], sum)

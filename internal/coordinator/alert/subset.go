@@ -3,6 +3,7 @@ package alert
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -31,6 +32,8 @@ func (r Rule) validateSubset() error {
 	switch {
 	case traffic.Filter{}.ListFields(r.Dimension).Contains(traffic.Interface):
 		return errors.New("the dimension of a rule cannot have interface; name one in filters, or its labels in match_labels")
+	case len(r.FormatLabelFilter()) > maxLabelFilterBytes:
+		return fmt.Errorf("match_labels has %d bytes, over the limit of %d; give the edges one label in common", len(r.FormatLabelFilter()), maxLabelFilterBytes)
 	case r.HasSubset() && r.Window > 0:
 		return errors.New("a rule with match_labels, several regions or a filter on interface has no window")
 	}

@@ -2,7 +2,10 @@ package alert
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -74,18 +77,55 @@ func (e evaluator) recordSummaries(answer *query.Answer) {
 	e.state.Evaluations[e.rule.Name] = evaluation
 }
 
-// mayLackFlood reports whether an answer has new summaries, and lacks the samples of edges whose tables or totals could put a
-// key over the threshold. An edge that has not answered counts only if isLastPull. It must be called before recordSummaries.
-func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, isLastPull bool) bool {
-	gaps := slices.DeleteFunc(slices.Clone(answer.Coverage.Missing), func(gap query.Gap) bool {
-		return gap.Reason != pull.ReasonNotRetained && (!isLastPull || !pull.IsTransient(gap.Reason))
-	})
+// unreadReasons mark an edge whose summary is stored, and whose samples no further pull will read.
+var unreadReasons = []traffic.Reason{pull.ReasonNotRetained, pull.ReasonNotObserved, pull.ReasonUnsupported, pull.ReasonMismatch}
+
+// listUnreadGaps returns those of answer. An edge that has not answered counts only if isLastPull.
+func listUnreadGaps(answer *query.Answer, isLastPull bool) (gaps []query.Gap) {
+	for _, gap := range answer.Coverage.Missing {
+		if slices.Contains(unreadReasons, gap.Reason) || isLastPull && pull.IsTransient(gap.Reason) {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
+}
+
+// recordUnread gives the rule an error if answer may lack a flood. It must be called before recordSummaries.
+func (e evaluator) recordUnread(ctx context.Context, answer *query.Answer, isLastPull bool, now time.Time) {
+	gaps := listUnreadGaps(answer, isLastPull)
+	if !e.mayLackFlood(ctx, answer, gaps) {
+		return
+	}
+	var cause string
+	for _, gap := range gaps {
+		switch gap.Reason {
+		case pull.ReasonNotObserved:
+			cause = fmt.Sprintf("could not be read from %s, whose input does not observe all of %s", gap.Edge, e.rule.formatFields())
+		case pull.ReasonUnsupported:
+			cause = fmt.Sprintf("could not be read from %s, whose release cannot count this rule or another of its rules", gap.Edge)
+		}
+	}
+	e.recordSkipped(answer.Epoch, cause, now)
+}
+
+// formatFields lists the fields of the rule's dimension and filters.
+func (r Rule) formatFields() string {
+	names := strings.Split(r.Dimension.String(), traffic.FieldSeparator)
+	for field := range r.Filters {
+		names = append(names, field.String())
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), ", ")
+}
+
+// mayLackFlood reports whether an answer has new summaries, and the tables or totals of the edges of gaps could put a key over a threshold.
+func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, gaps []query.Gap) bool {
 	if len(gaps) == 0 || e.rule.IsBelow() || countSummaries(answer) <= e.state.Evaluations[e.rule.Name].EvaluatedSummaries.findCount(answer.Epoch) {
 		return false
 	}
-	var count float64
+	count, above := 0.0, e.rule.findLowestAbove()
 	for _, result := range answer.Results {
-		if e.rule.convertToRate(result.Lower) <= e.rule.Above {
+		if e.rule.convertToRate(result.Lower) <= above {
 			count = max(count, result.Lower)
 		} else if e.rule.Key != "" && e.rule.By == "" {
 			return false
@@ -96,7 +136,7 @@ func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, isLas
 	}
 	for _, gap := range gaps {
 		total, err := e.source.readEdgeLimit(ctx, gap.Edge, answer.Epoch)
-		if count += total; err != nil || e.rule.convertToRate(count) > e.rule.Above {
+		if count += total; err != nil || e.rule.convertToRate(count) > above {
 			return true
 		}
 	}

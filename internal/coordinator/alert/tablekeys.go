@@ -45,11 +45,11 @@ func (r Rule) countTableKeys(table *standing.Table, request query.Request, custo
 	results := make([]query.Result, len(request.Keys))
 	for index, key := range request.Keys {
 		estimate, scope := estimates[tuples[index]], narrowScope(table.Scope, key)
-		if values, isPrefix := r.parseAddressRange(key); isPrefix {
+		if first, last, isPrefix := r.parseAddressRange(key, customers); isPrefix {
 			if sorted == nil {
 				sorted = sortTable(table)
 			}
-			estimate = sumRange(table, sorted, values)
+			estimate = sumRange(table, sorted, first, last)
 		} else if r.Key == "" {
 			scope = scope.LimitCutOff(table.CutOffs[r.Dimension.ClearCutOffFields(tuples[index])], interval.Scope{})
 		}
@@ -63,30 +63,35 @@ func (r Rule) countTableKeys(table *standing.Table, request query.Request, custo
 	return results
 }
 
-// parseAddressRange reports whether key is a prefix that spans several tuples of the rule's table.
-func (r Rule) parseAddressRange(key string) (_ traffic.ValueRange, isPrefix bool) {
-	if r.Key != "" || !r.ranksAddresses() {
-		return traffic.ValueRange{}, false
+// parseAddressRange reports whether key has a prefix that spans the tuples of the rule's table from first to last.
+func (r Rule) parseAddressRange(key string, customers *customer.Map) (first, last traffic.Tuple, isPrefix bool) {
+	if r.Key != "" || !r.hasPrefixEntries() {
+		return first, last, false
 	}
-	ranges, err := r.Dimension.ParseKey(key, nil)
-	return ranges[0], err == nil && ranges[0].First != ranges[0].Last
+	ranges, err := r.Dimension.ParseKey(key, customers)
+	first, last = ranges.Bounds()
+	return first, last, err == nil && first != last
 }
 
-// sortTable returns the indexes of a table of one field, by ascending value.
+func compareTuples(a, b traffic.Tuple) int {
+	return slices.CompareFunc(a[:], b[:], traffic.Value.Compare)
+}
+
+// sortTable returns the indexes of a table, by ascending tuple.
 func sortTable(table *standing.Table) []int {
 	indexes := make([]int, len(table.Estimates))
 	for index := range indexes {
 		indexes[index] = index
 	}
-	slices.SortFunc(indexes, func(a, b int) int { return table.Tuples[a][0].Compare(table.Tuples[b][0]) })
+	slices.SortFunc(indexes, func(a, b int) int { return compareTuples(table.Tuples[a], table.Tuples[b]) })
 	return indexes
 }
 
-// sumRange adds the estimates of values. An edge rounds each without bias, so the sum is unbiased too.
-func sumRange(table *standing.Table, sorted []int, values traffic.ValueRange) (sum interval.Estimate) {
-	first, _ := slices.BinarySearchFunc(sorted, values.First, func(index int, value traffic.Value) int { return table.Tuples[index][0].Compare(value) })
-	for _, index := range sorted[first:] {
-		if !values.Contains(table.Tuples[index][0]) {
+// sumRange adds the estimates of the tuples from first to last. An edge rounds each without bias, so the sum is unbiased too.
+func sumRange(table *standing.Table, sorted []int, first, last traffic.Tuple) (sum interval.Estimate) {
+	start, _ := slices.BinarySearchFunc(sorted, first, func(index int, tuple traffic.Tuple) int { return compareTuples(table.Tuples[index], tuple) })
+	for _, index := range sorted[start:] {
+		if compareTuples(table.Tuples[index], last) > 0 {
 			break
 		}
 		sum = sum.Add(table.Estimates[index])

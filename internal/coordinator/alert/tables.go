@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -128,8 +129,13 @@ func (r Rule) containsEdge(edge traffic.Edge) bool {
 
 // mayOwnUndecided reports whether r watches for a flood of one customer, who shares an address.
 func (r Rule) mayOwnUndecided(customers *customer.Map) bool {
-	id := cmp.Or(query.ParseCustomerID(r.Dimension, r.Key, customers), query.ParseCustomerID(traffic.Customer, r.Filters[traffic.Customer], customers))
+	id := r.findCustomer(customers)
 	return id != traffic.None && customers.MayOwnUndecided(id) && !r.IsBelow()
+}
+
+// findCustomer returns the customer of the rule's key or filter, or traffic.None.
+func (r Rule) findCustomer(customers *customer.Map) uint32 {
+	return cmp.Or(query.ParseCustomerID(r.Dimension, r.Key, customers), query.ParseCustomerID(traffic.Customer, r.Filters[traffic.Customer], customers))
 }
 
 // checkSharedAddress fails if the rule needs countUndecidedCutOff, and that lacks its table.
@@ -163,17 +169,31 @@ func readsCustomers(request query.Request) bool {
 	return request.Dimension.HasCustomer() || request.Filters[traffic.Customer] != ""
 }
 
+// queryEdgeTotal returns an answer with the coverage and the total of edge, in the rule's measure.
+func (q ruleQuerier) queryEdgeTotal(ctx context.Context, edge string, epoch traffic.Epoch) (*query.Answer, error) {
+	request := newCoverageRequest(query.Request{Epoch: &epoch, Layer: q.rule.Layer, Direction: q.rule.Direction, Edge: edge}, q.manager.Cluster.ReadCatalog().Schema(epoch).SketchSchema())
+	request.Measure = q.rule.Unit.Measure()
+	return q.pushed.Query(ctx, request)
+}
+
+func (q ruleQuerier) readEdgeLoad(ctx context.Context, edge string, epoch traffic.Epoch) float64 {
+	answer, err := q.queryEdgeTotal(ctx, edge, epoch)
+	// The load of an edge with any other gap can be from a part of an epoch.
+	if err != nil || answer.Coverage.IsLoadUnknown || slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason != traffic.ReasonNoSummary }) {
+		return math.Inf(1)
+	}
+	return cmp.Or(max(answer.Total, answer.Coverage.EstimatedTotal), math.Inf(1))
+}
+
 func (q ruleQuerier) readEdgeLimit(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error) {
-	request := q.rule.newRequest(nil)
-	edgeRequest := newCoverageRequest(query.Request{Epoch: &epoch, Layer: request.Layer, Direction: request.Direction, Edge: edge}, q.manager.Cluster.ReadCatalog().Schema(epoch).SketchSchema())
-	edgeRequest.Measure = request.Measure
-	answer, err := q.pushed.Query(ctx, edgeRequest)
+	answer, err := q.queryEdgeTotal(ctx, edge, epoch)
 	if err != nil {
 		return 0, err
 	}
 	q.manager.standingMutex.Lock()
 	defer q.manager.standingMutex.Unlock()
-	if answer.Coverage.CoveredCount == 0 {
+	// A prefix can sum all the keys of a table.
+	if answer.Coverage.CoveredCount == 0 || q.rule.hasPrefixLengths() || q.rule.hasPrefixEntries() && len(q.rule.KeyThresholds) > 0 {
 		return answer.Total, nil
 	}
 	table := q.manager.sums.SumTables(q.ruleIndex, epoch, answer.Coverage.ListCoveredIDs())

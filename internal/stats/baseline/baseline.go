@@ -28,6 +28,8 @@ const (
 	minCoveredShare = 0.5
 	// Without an earlier day, substituteCount slots at intervals of substituteInterval are searched for one before an outage.
 	substituteCount, substituteInterval = 24, 30 * time.Minute
+	// maxMinuteCount limits the windows of a scope without a whole slot.
+	maxMinuteCount = 20
 	// toleratedMissingShare is about the restart of one edge among ten.
 	toleratedMissingShare = 0.001
 )
@@ -124,18 +126,17 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	reading := Reading{IsComplete: slices.ContainsFunc(windows, window.hasRates) || beforeOutage.hasRates()}
 	// In its first slot, a scope has only the minutes since then.
 	if end := limit.Add(-traffic.EpochDuration).Truncate(time.Minute); !reading.IsComplete {
-		if slices.ContainsFunc(recent, func(w window) bool { return w.isEmpty }) {
-			// An answer is cut at the first edge of the cluster, but not at that of a later scope.
-			for index := range recent {
-				startRead(&recent[index], end.Add(-time.Duration(index+1)*time.Minute), time.Minute)
-			}
-		} else if end.After(recentEnd) {
-			startRead(&recent[0], recentEnd, end.Sub(recentEnd))
+		// They are read singly, so that those of an outage can be dropped.
+		recent = make([]window, min(max(int(end.Sub(recentEnd)/time.Minute), recentWindowCount), maxMinuteCount))
+		for index := range recent {
+			startRead(&recent[index], end.Add(-time.Duration(index+1)*time.Minute), time.Minute)
 		}
 		if err := group.Wait(); err != nil {
 			return Reading{}, err
 		}
 		dropFirstWindows(recent)
+		dropOutages(recent)
+		windows = slices.Concat(recent, daySlots)
 	}
 	reading.LacksShard = beforeOutage.lacksShard || slices.ContainsFunc(windows, func(w window) bool { return w.lacksShard })
 	reading.IsComplete = reading.IsComplete && !reading.LacksShard

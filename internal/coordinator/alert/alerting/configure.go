@@ -26,7 +26,7 @@ func (l ruleLog) SendChange(ctx context.Context, change alert.ConfigChange) erro
 	if err := l.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		// A leader of an earlier release would store such a rule without those keys.
 		if slices.ContainsFunc(change.Config.Rules, alert.Rule.NeedsFourthFeatureVersion) {
-			return fmt.Errorf("a rule with labels, interfaces, several regions, by, thresholds, except, prefixes, baseline_factor or announce: %w", err)
+			return fmt.Errorf("a rule with ttl, a layer, labels, interfaces, several regions, by, thresholds, except, prefixes, baseline_factor or announce: %w", err)
 		}
 		client = l.peers.CallMembers(catalog.FirstShard)
 	}
