@@ -42,6 +42,8 @@ type CustomerMap struct {
 	UnmappedIDs []uint32 `json:"unmapped_ids,omitempty"`
 	// UnmappedBits replaces UnmappedIDs where it is shorter, from feature version 3. It has bit id%8 of byte id/8 for each.
 	UnmappedBits []byte `json:"unmapped_bits,omitempty"`
+	// Reassignments has an element for the previous map, and for each pending one that this has replaced. It needs feature version 5.
+	Reassignments []Reassignment `json:"reassignments,omitempty"`
 	// Renumberings lists the maps that have this one's prefixes and other IDs. Only a merge in feature version 3 has set it.
 	Renumberings []Renumbering `json:"renumberings,omitempty"`
 }

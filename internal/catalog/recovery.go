@@ -209,7 +209,7 @@ func (c *Catalog) PrepareCustomerMap(customers CustomerMap, firstEpoch traffic.E
 	if schema.Customers.Digest == customers.Digest {
 		return Change{}
 	}
-	return Change{Schema: schema.replaceCustomers(customers), FirstEpoch: firstEpoch}
+	return Change{Schema: schema.replaceCustomers(c.addReassignments(customers, firstEpoch)), FirstEpoch: firstEpoch}
 }
 
 func (s Schema) replaceCustomers(customers CustomerMap) *Schema {
@@ -232,7 +232,7 @@ func (c *Catalog) PrepareBackdatedMap(customers CustomerMap, firstEpoch traffic.
 	case isRepeated && newest.FirstEpoch < *c.unconfirmedEpoch:
 		return Change{}, fmt.Errorf("%w: that map is not lost; it applies from %s", ErrConflict, formatStart(newest.FirstEpoch))
 	}
-	return Change{Schema: newest.replaceCustomers(customers), Backdating: &Backdating{firstEpoch}}, c.checkRecoveryFeatures()
+	return Change{Schema: newest.replaceCustomers(c.addReassignments(customers, firstEpoch)), Backdating: &Backdating{firstEpoch}}, c.checkRecoveryFeatures()
 }
 
 // applySchema applies change.Schema, with any Backdating.

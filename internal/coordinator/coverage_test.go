@@ -66,9 +66,11 @@ func TestMapThatIsSetDuringPartitionInvalidatesMergedEpochs(t *testing.T) {
 				answer, err = first.client.Query(t.Context(), request)
 				return err
 			})
-			reasons := fmt.Sprint(answer.Coverage.Missing[0].Reason, " ", answer.Coverage.Missing[len(answer.Coverage.Missing)-1].Reason)
-			if answer.Total != 0 || reasons != "configuration_mismatch no_summary" || answer.Coverage.CustomerMaps[0].Digest != newMap.Digest {
-				t.Errorf("the answer is %+v, expected nothing under the new map, with ams-1 mismatched and ams-2 silent", answer)
+			// A has lost addresses to B, so any of its packets may be either's.
+			reasons := fmt.Sprint(answer.Coverage.Degraded[0].Reason, " ", answer.Coverage.Missing[0].Reason)
+			if result := answer.Results[0]; result.Lower != 0 || result.Upper != 10 || reasons != "configuration_mismatch no_summary" ||
+				answer.Coverage.CustomerMaps[0].Digest != newMap.Digest {
+				t.Errorf("the answer is %+v, expected 0 to 10 packets under the new map, with ams-1 mismatched and ams-2 silent", answer)
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 	"weak"
@@ -82,6 +83,25 @@ func (c *CustomerCache) load(digest uint64, fetch mapFetcher) (*customer.Map, er
 	}
 	c.maps[name], c.newestName = weak.Make(customers), name
 	return customers, nil
+}
+
+// loadNewestStored returns the map whose file was written last, or nil.
+func (c *CustomerCache) loadNewestStored() *customer.Map {
+	var digest uint64
+	var newestTime time.Time
+	files, _ := os.ReadDir(c.directory) // Without a file, the edge counts no customer.
+	for _, file := range files {
+		text, hasPrefix := strings.CutPrefix(file.Name(), customerFilePrefix)
+		own, parseErr := strconv.ParseUint(text, 16, 64)
+		if info, err := file.Info(); hasPrefix && parseErr == nil && err == nil && info.ModTime().After(newestTime) {
+			digest, newestTime = own, info.ModTime()
+		}
+	}
+	if digest == 0 {
+		return nil
+	}
+	customers, _ := c.load(digest, func(uint64, []byte) ([]byte, error) { return nil, os.ErrNotExist })
+	return customers
 }
 
 // readBase returns the encoding of the newest map, which is too large to keep in memory, or nil. c.mutex must be held.

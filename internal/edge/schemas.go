@@ -40,6 +40,8 @@ type schemaStore struct {
 	mutex         sync.Mutex
 	configuration *ingestpb.Configuration
 	maps          map[uint64]*customer.Map
+	// lastMap is the last result of selectSchema, or the newest stored map if there was no configuration.
+	lastMap *customer.Map
 	// isFromLeader is false while configuration is the stored one, which may be out of date.
 	isFromLeader bool
 }
@@ -59,7 +61,9 @@ func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger
 	if err == nil {
 		err = s.loadMaps(s.configuration, func(uint64, []byte) ([]byte, error) { return nil, fs.ErrNotExist })
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && s.configuration == nil {
+		s.lastMap = cache.loadNewestStored()
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the stored configuration is unreadable; waiting for a coordinator's", "error", err)
 	}
 	return s
@@ -172,7 +176,7 @@ func (s *schemaStore) run(ctx context.Context, link schemaLink, credentialAddres
 		err := s.loadMaps(configuration, func(digest uint64, base []byte) ([]byte, error) { return link.FetchCustomerMap(ctx, digest, base) })
 		if err != nil {
 			failureLog.Do(func() {
-				s.logger.Warn("load a customer map; counts by customer are missing while it is in force", "error", err)
+				s.logger.Warn("load a customer map; the customers that it changes are not counted while it is in force", "error", err)
 			})
 			retry = time.After(fetchRetryDelay)
 		} else if isFromLeader {
@@ -227,22 +231,24 @@ func (s *schemaStore) isCurrent() bool {
 	})
 }
 
-// selectSchema returns what to count in epoch. If the schema's customer map has not
-// arrived, it returns the empty map and its digest, so the summary states the mismatch.
+// selectSchema returns what to count in epoch. If the schema's customer map has not arrived, it returns the previous one and
+// its digest. The coordinators then still count each customer whose addresses have not changed.
 func (s *schemaStore) selectSchema(epoch traffic.Epoch) (sketch.Schema, *customer.Map) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	schemas := s.configuration.GetSchemas()
 	if len(schemas) == 0 {
-		return sketch.Schema{Kind: traffic.DefaultSketch, Dimensions: traffic.DefaultDimensions()}, nil
+		return sketch.Schema{Kind: traffic.DefaultSketch, Dimensions: traffic.DefaultDimensions(), CustomerMapDigest: s.lastMap.Digest()}, s.lastMap
 	}
 	selected := schemas[0]
 	for _, schema := range schemas {
-		if traffic.Epoch(schema.GetFirstEpoch()) <= epoch {
-			selected = schema
+		if traffic.Epoch(schema.GetFirstEpoch()) <= epoch || schema == schemas[0] {
+			if selected = schema; s.maps[schema.GetCustomerMapDigest()].Digest() == schema.GetCustomerMapDigest() {
+				s.lastMap = s.maps[schema.GetCustomerMapDigest()]
+			}
 		}
 	}
-	customers := s.maps[selected.GetCustomerMapDigest()]
+	customers := s.lastMap
 	result := sketch.Schema{
 		Kind: traffic.SketchKind(selected.GetSketch()), CustomerMapDigest: customers.Digest(), HashSecret: selected.GetHashSecret(),
 	}

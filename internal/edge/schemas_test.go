@@ -2,7 +2,9 @@ package edge
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -118,5 +120,28 @@ func TestCustomerMapChangesWhileAWriteHangs(t *testing.T) {
 		if stored, _ := loadSchemaStore(directory, NewCustomerCache(directory), slog.Default()).selectSchema(0); stored.CustomerMapDigest != expected {
 			t.Errorf("the stored map has digest %x, expected %x", stored.CustomerMapDigest, expected)
 		}
+	})
+}
+
+func TestEdgeCountsUnderItsPreviousMapUntilTheNextArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		previous, err := customer.ReadCSV(strings.NewReader("prefix,customer\n192.0.2.0/24,a"), nil)
+		testkit.RequireNoError(t, err)
+		store := loadSchemaStore(directory, NewCustomerCache(directory), slog.Default())
+		go store.run(t.Context(), &recordingLink{maps: map[uint64]*customer.Map{previous.Digest(): previous}}, nil)
+		expectPrevious := func(store *schemaStore, subject string) {
+			synctest.Wait()
+			if schema, customers := store.selectSchema(10); schema.CustomerMapDigest != previous.Digest() || customers.Digest() != previous.Digest() {
+				t.Errorf("%s, the edge counts under the map %x, expected %x", subject, schema.CustomerMapDigest, previous.Digest())
+			}
+		}
+		own, absent := &ingestpb.Schema{CustomerMapDigest: previous.Digest()}, &ingestpb.Schema{FirstEpoch: 5, CustomerMapDigest: 7}
+		for _, schemas := range [][]*ingestpb.Schema{{own}, {own, absent}, {absent}} {
+			store.replace(&ingestpb.Configuration{Schemas: schemas})
+			expectPrevious(store, fmt.Sprint("with the schemas ", schemas))
+		}
+		testkit.RequireNoError(t, os.Remove(store.path))
+		expectPrevious(loadSchemaStore(directory, NewCustomerCache(directory), slog.Default()), "without its configuration")
 	})
 }

@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -147,6 +146,13 @@ func (c *checker) listCustomerMaps(epoch traffic.Epoch) []string {
 // without packets records no map.
 func (c *checker) mayHaveClusterMap(h *summaryHistory) bool {
 	return len(h.customerMaps) == 0 || slices.ContainsFunc(c.listCustomerMaps(h.id.epoch), func(m string) bool { return slices.Contains(h.customerMaps, m) })
+}
+
+// mayCountCustomers is mayHaveClusterMap, or else reports whether sent may read the counts of an earlier map. The maps of
+// a run differ only in customers without traffic.
+func (c *checker) mayCountCustomers(sent exchange, h *summaryHistory) bool {
+	readsSamples := sent.answer != nil && sent.answer.Source == query.SourceRows || sent.request.ShouldPull
+	return c.mayHaveClusterMap(h) || !readsSamples && !slices.Contains(h.customerMaps, "0")
 }
 
 // isDurable reports whether a request from start to end must find a summary.
@@ -464,7 +470,6 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 	isComparable := sent.isProbe()
 	histories := c.loadHistories(sent.answer.Epoch)
 	var degraded []query.Gap
-	var customerMap string
 	for _, index := range coveredIndexes {
 		h := &histories[index]
 		lowerTime(&h.storedAt, sent.end)
@@ -481,10 +486,15 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 		if !slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" }) || isBefore(h.conflictAt, sent.start) && !isConflictMarked {
 			c.addViolation(audit.NeverShort, "%s covers an edge that sent no countable summary, or had a known conflict: %s", sent, h)
 		}
-		if sent.needsCustomerMap() && len(h.customerMaps) == 1 {
-			if customerMap = cmp.Or(customerMap, h.customerMaps[0]); h.customerMaps[0] != customerMap || !c.mayHaveClusterMap(h) {
-				c.addViolation(audit.NeverShort, "%s covers an edge with another customer map than %s of %v: %s", sent, customerMap, c.listCustomerMaps(h.id.epoch), h)
-			}
+		if sent.needsCustomerMap() && len(h.customerMaps) == 1 && !c.mayCountCustomers(sent, h) {
+			c.addViolation(audit.NeverShort, "%s covers an edge with another customer map than %v: %s", sent, c.listCustomerMaps(h.id.epoch), h)
+		}
+		if sent.needsCustomerMap() && !c.mayHaveClusterMap(h) {
+			c.counts["edges counted under an earlier map"]++
+		}
+		if gap, isMarked := findGap(sent.answer.Coverage.Degraded, c.workload.Edges[index].Name, traffic.ReasonConfigurationMismatch); isMarked {
+			c.checkMismatch(sent, h)
+			degraded = append(degraded, gap)
 		}
 		if h.lost.Packets > 0 && !isConflictMarked {
 			c.counts["edges with counted loss in answers"]++
@@ -554,14 +564,19 @@ func (c *checker) checkMissingEdges(sent exchange) {
 	}
 }
 
+// mayHaveOtherMap reports whether an edge's epoch was measured with a map that the answer may not use.
+func (c *checker) mayHaveOtherMap(h *summaryHistory) bool {
+	expected := c.listCustomerMaps(h.id.epoch)
+	return slices.ContainsFunc(h.customerMaps, func(m string) bool { return len(expected) > 1 || m != expected[0] })
+}
+
 // checkMismatch requires proof that an edge or its shard had another customer map than the answer.
 func (c *checker) checkMismatch(sent exchange, h *summaryHistory) {
 	expected := c.listCustomerMaps(h.id.epoch)
-	hasOtherMap := slices.ContainsFunc(h.customerMaps, func(m string) bool { return len(expected) > 1 || m != expected[0] })
 	isShardLate := c.shardCount > 1 && len(h.customerMaps) == 0 && slices.ContainsFunc(c.record.mapChanges, func(change catalogChange) bool {
 		return h.id.epoch >= change.firstEpoch && h.id.epoch <= traffic.EpochAt(change.copiedAt)+1
 	})
-	if !sent.needsCustomerMap() || !hasOtherMap && !isShardLate {
+	if !sent.needsCustomerMap() || !c.mayHaveOtherMap(h) && !isShardLate {
 		c.addViolation(audit.Durable, "%s discards a summary for its customer map, and the cluster's is one of %v: %s", sent, expected, h)
 	} else if !c.mayHaveClusterMap(h) {
 		c.counts["mismatches proved by the edge's map"]++

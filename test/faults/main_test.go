@@ -67,7 +67,7 @@ func TestFaults(t *testing.T) {
 				script{hostIndex: 1, faults: findFaults(t, "repeat pull replies", "pause edges", "delay pull replies", "duplicate edge identities")},
 				script{hostIndex: 2, faults: findFaults(t, "delay pull replies", "repeat pull replies", "drop key list updates", "kill edges")},
 				script{shard: 0, faults: findFaults(t, "kill the leader", "kill the leader", "kill the leader")},
-			).reportResult("mismatches proved by the edge's map", "edges with counted loss in answers", "refusals with status 400",
+			).reportResult("edges counted under an earlier map", "edges with counted loss in answers", "refusals with status 400",
 				"complete answers with a joined edge", "answers with an unconfirmed roster", "changes: leave", "summaries sent with a key list",
 				"pulled gaps pull_timeout", "pulled gaps samples_not_retained", "refined intervals")
 		},

@@ -21,7 +21,7 @@ import (
 const maxRoundingError = 2
 
 // readCountable returns the smallest and largest probe estimate that an edge sent for an epoch. An
-// answer can count the epoch only if there is one, and by customer only under the cluster's map.
+// answer can count the epoch only if there is one, and by customer only under a map that has the same customers.
 func (c *checker) readCountable(request exchange, edgeIndex int, epoch traffic.Epoch) (lowest, highest float64, isCountable bool) {
 	h := &c.loadHistories(epoch)[edgeIndex]
 	lowest = math.Inf(1)
@@ -31,7 +31,7 @@ func (c *checker) readCountable(request exchange, edgeIndex int, epoch traffic.E
 		}
 	}
 	lowest, highest = h.widenProbe(lowest, highest)
-	return lowest, highest, isCountable && (!request.needsCustomerMap() || c.mayHaveClusterMap(h))
+	return lowest, highest, isCountable && (!request.needsCustomerMap() || c.mayCountCustomers(request, h))
 }
 
 // checkRange checks that a range counts only edge-epochs that were sent, and what was sent for them.
@@ -110,7 +110,7 @@ func (c *checker) checkPoint(sent exchange, point api.Point) {
 	c.selectAnswer(sent, mayBeUnconfirmed)
 	var certainCount, possibleCount, lossCount int
 	var lows, highs, totals []float64
-	hasConflict := false
+	mayBeDegraded := false
 	var indexes []int
 	for index := range c.workload.Edges {
 		c.VisitScope(sent.request, index, traffic.EpochAt(point.Start), traffic.EpochAt(point.End)-1, func(epoch traffic.Epoch, isCertain bool) {
@@ -125,13 +125,14 @@ func (c *checker) checkPoint(sent exchange, point api.Point) {
 			if c.loadHistories(epoch)[index].lost.Packets > 0 {
 				lossCount++
 			}
-			hasConflict = hasConflict || c.loadHistories(epoch)[index].mayBeInConflict()
+			h := &c.loadHistories(epoch)[index]
+			mayBeDegraded = mayBeDegraded || h.mayBeInConflict() || sent.needsCustomerMap() && h.mayBeMember && c.mayHaveOtherMap(h)
 		})
 	}
 	c.counts["series points"]++
 	subject := fmt.Sprintf("the point %+v of %s", point, sent)
 	isShort := point.CoveredCount < point.ExpectedCount || lossCount > possibleCount-point.CoveredCount
-	mayBePartial := isShort || lossCount > 0 || hasConflict || mayBeUnconfirmed || sent.series.IsPulled && c.hasLoss(sent)
+	mayBePartial := isShort || lossCount > 0 || mayBeDegraded || mayBeUnconfirmed || sent.series.IsPulled && c.hasLoss(sent)
 	// Spare edges raise the expected count, and are never covered.
 	isOverExpected := point.ExpectedCount > possibleCount && !c.hasSpareEdges
 	if point.ExpectedCount < certainCount || isOverExpected || point.CoveredCount > len(lows) || isShort && !point.Partial || point.Partial && !mayBePartial {
@@ -198,8 +199,8 @@ func (c *harness) compareHistory(m *member, request query.Request, first, last t
 		s.isPartial = s.isPartial || answer.Partial
 		s.expectedCount += answer.Coverage.ExpectedEdgeEpochCount
 		s.coveredCount += answer.Coverage.CoveredEdgeEpochCount
-		for _, gap := range slices.Concat(answer.Coverage.Missing, answer.Coverage.Degraded) {
-			s.gapCounts[gapID{gap.Edge, gap.Reason == traffic.ReasonCountedLoss}] += max(1, gap.EpochCount)
+		for index, gap := range slices.Concat(answer.Coverage.Missing, answer.Coverage.Degraded) {
+			s.gapCounts[gapID{gap.Edge, index >= len(answer.Coverage.Missing)}] += max(1, gap.EpochCount)
 		}
 	}
 	expected, actual := sum{gapCounts: map[gapID]int{}}, sum{gapCounts: map[gapID]int{}}

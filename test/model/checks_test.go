@@ -30,7 +30,8 @@ func (m *model) checkAnswer(s selection, keys []string, answer *query.Answer) er
 	}
 	first, last := traffic.EpochAt(answer.Start), traffic.EpochAt(answer.End)-1
 	for _, gap := range coverage.Degraded {
-		if !m.isCausedByClone(gap, first, last) {
+		isStale := slices.ContainsFunc(m.listEdgeEpochs(s, first, last, true), func(e edgeEpoch) bool { return e.host.Name == gap.Edge && hasStaleMap(e) })
+		if !m.isCausedByClone(gap, first, last) && (gap.Reason != traffic.ReasonConfigurationMismatch || !isStale) {
 			return fmt.Errorf("%s is degraded with the reason %s", gap.Edge, gap.Reason)
 		}
 	}
@@ -157,11 +158,26 @@ func newSingleDraw(candidates []edgeEpoch, coveredCount int) ([]draw, error) {
 	return []draw{{candidates, coveredCount, coveredCount}}, nil
 }
 
-// checkCount also requires bounds without width, since nothing was sampled or rounded. Only a clone's traffic raises the upper one.
+// checkCount also requires bounds without width, since nothing was sampled or rounded. Only a clone's traffic
+// raises the upper one, and for a customer whose addresses have changed, that which was counted under an earlier map.
 func (m *model) checkCount(s selection, draws []draw, key string, result query.Result) error {
-	lower, upper := m.boundKey(s, draws, key)
-	if result.Estimate < lower || result.Estimate > upper || result.Lower != result.Estimate ||
-		result.Upper < result.Estimate || result.Upper > result.Estimate+m.boundClonedTraffic(s, draws) {
+	trueLower, upper := m.boundKey(s, draws, key)
+	lower, _ := boundSum(draws, func(e edgeEpoch) float64 {
+		if m.isReassigned(e, key) {
+			return 0
+		}
+		return m.countKey(s, e, key)
+	})
+	_, reassigned := boundSum(draws, func(e edgeEpoch) float64 {
+		// A row that stands for the total has the loss of its table.
+		if m.isReassigned(e, cmp.Or(key, "none")) {
+			return 2 * m.countKey(s, e, "")
+		}
+		return 0
+	})
+	isListed := result != query.Result{}
+	if result.Estimate < lower || result.Estimate > upper || result.Lower != result.Estimate || isListed && result.Upper < trueLower ||
+		result.Upper < result.Estimate || result.Upper > result.Estimate+reassigned+m.boundClonedTraffic(s, draws) {
 		return fmt.Errorf("key %q has %.0f in [%.0f, %.0f], expected an exact count from %.0f to %.0f", key, result.Estimate, result.Lower, result.Upper, lower, upper)
 	}
 	return nil
@@ -342,7 +358,7 @@ func (m *model) checkRefusalOfCounts(r *read, err error, isCounted func(edgeEpoc
 func (m *model) checkUnnamedCoverage(s selection, first, last traffic.Epoch, isPartial bool, expectedCount, coveredCount int) ([]draw, error) {
 	edgeEpochs := m.listEdgeEpochs(s, first, last, false)
 	if dueCount := len(filter(edgeEpochs, isDue)); !s.isPulled && !m.mayBeUnconfirmed(s, first, last) {
-		if coveredCount < dueCount || isPartial && dueCount == len(edgeEpochs) {
+		if coveredCount < dueCount || isPartial && dueCount == len(edgeEpochs) && !slices.ContainsFunc(edgeEpochs, hasStaleMap) {
 			return nil, fmt.Errorf("partial is %t with %d edge-epochs covered, and %d of %d are due", isPartial, coveredCount, dueCount, len(edgeEpochs))
 		}
 	}

@@ -70,6 +70,8 @@ type edgeEpoch struct {
 	isCountable bool
 	// isDue: an answer must count it.
 	isDue bool
+	// staleMap is the earlier map with which the edge has counted customers, or nil.
+	staleMap *customerMap
 }
 
 func (m *model) findCustomerMap(epoch traffic.Epoch) *customerMap {
@@ -130,7 +132,12 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	}
 	e.flows = h.listFlows(epoch, s.direction)
 	prefixCount, isMeasured := h.measured[epoch]
-	e.isCountable = isMeasured && (s.dimension != traffic.Customer || isStale || prefixCount == m.findCustomerMap(epoch).prefixCount)
+	if isMeasured && s.dimension == traffic.Customer && !s.isPulled && !s.isFromRows && prefixCount != m.findCustomerMap(epoch).prefixCount {
+		if index := slices.IndexFunc(m.customerMaps, func(other *customerMap) bool { return other.prefixCount == prefixCount }); index > 0 {
+			e.staleMap = m.customerMaps[index]
+		}
+	}
+	e.isCountable = isMeasured && (s.dimension != traffic.Customer || isStale || e.staleMap != nil || prefixCount == m.findCustomerMap(epoch).prefixCount)
 	hasSamples := !h.connectedAt.IsZero() && m.now.Sub(h.connectedAt) >= recoveryTime && h.startedAt.Before(epoch.Start()) && h.lastEpoch == never
 	hasSamples = hasSamples && m.now.Sub(h.reroutedAt) >= recoveryTime
 	e.isDue = e.isCountable && e.isRequired && isDelivered && (!s.isPulled || hasSamples)
@@ -141,23 +148,24 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	return e
 }
 
-// mayBeOutdated reports whether history may name a shard's edges as missing from epoch for good, since they or their
-// shard used a wrong customer map. The gap takes the whole minute if the epoch's own tables had expired by the copy.
+// mayBeOutdated reports whether history may name a shard's edges as missing from epoch for good, since they had no customer map or
+// one that a restore has lost. The gap takes the whole minute if the epoch's own tables had expired by the copy.
 func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
 	const tableSlackEpochCount = 30
+	readsSamples := s.isPulled || s.isFromRows
 	isCopiedLate := func(customers *customerMap) bool {
 		first, last := epoch, epoch
 		if customers.copiedEpoch-customers.firstEpoch >= tableSlackEpochCount {
 			first = epoch - epoch%minuteEpochCount
 			last = first + minuteEpochCount - 1
 		}
-		return max(first, customers.firstEpoch) <= min(last, customers.copiedEpoch)
+		return max(first, customers.firstEpoch) <= min(last, customers.copiedEpoch) && (customers == m.customerMaps[1] || readsSamples || len(m.blindSpans) > 0)
 	}
 	hasUsedWrongMap := func(h *host) bool {
 		prefixCount, isMeasured := h.measured[epoch]
-		return isMeasured && prefixCount != m.findCustomerMap(epoch).prefixCount
+		return isMeasured && prefixCount != m.findCustomerMap(epoch).prefixCount && (prefixCount == 0 || readsSamples || len(m.blindSpans) > 0)
 	}
-	return s.dimension == traffic.Customer && (slices.ContainsFunc(m.customerMaps, isCopiedLate) || slices.ContainsFunc(m.hosts, hasUsedWrongMap))
+	return s.dimension == traffic.Customer && (slices.ContainsFunc(m.customerMaps[1:], isCopiedLate) || slices.ContainsFunc(m.hosts, hasUsedWrongMap))
 }
 
 // mayBeUnconfirmed reports whether an answer for s from first to last has a cause for roster_unconfirmed.
@@ -205,6 +213,22 @@ func (m *model) listKeys(dimension traffic.Dimension) (keys []string) {
 	return keys
 }
 
+// isReassigned reports whether two maps differ in the addresses of the customer key, which may be none.
+func (m *model) isReassigned(e edgeEpoch, key string) bool {
+	if e.staleMap == nil || key == "" {
+		return false
+	}
+	// The padding of each map passes between none and the first customer. A key that no map names is bounded as none is.
+	return key == customerNames[0] || !slices.Contains(e.staleMap.names[:], key) || slices.ContainsFunc(m.customerMaps, func(other *customerMap) bool {
+		for index, name := range other.names {
+			if (name == key) != (e.staleMap.names[index] == key) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // countKey returns the true count of key, or of everything if key is empty.
 func (m *model) countKey(s selection, e edgeEpoch, key string) (count float64) {
 	customers := cmp.Or(findLastMap(s.customerMaps, e.epoch), m.findCustomerMap(e.epoch))
@@ -236,10 +260,15 @@ type draw struct {
 
 // boundKey returns the least and the greatest count of key that draws can add up to.
 func (m *model) boundKey(s selection, draws []draw, key string) (lower, upper float64) {
+	return boundSum(draws, func(e edgeEpoch) float64 { return m.countKey(s, e, key) })
+}
+
+// boundSum returns the least and the greatest sum of countEdgeEpoch that draws can have.
+func boundSum(draws []draw, countEdgeEpoch func(edgeEpoch) float64) (lower, upper float64) {
 	for _, d := range draws {
 		var counts []float64
 		for _, e := range d.candidates {
-			counts = append(counts, m.countKey(s, e, key))
+			counts = append(counts, countEdgeEpoch(e))
 		}
 		slices.Sort(counts)
 		for index, count := range counts {
@@ -261,3 +290,4 @@ func filter[T any](values []T, isSelected func(T) bool) []T {
 func isRequired(e edgeEpoch) bool  { return e.isRequired }
 func isCountable(e edgeEpoch) bool { return e.isCountable }
 func isDue(e edgeEpoch) bool       { return e.isDue }
+func hasStaleMap(e edgeEpoch) bool { return e.staleMap != nil }

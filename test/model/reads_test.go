@@ -281,7 +281,7 @@ func (m *model) checkChanges(r *read, changes *report.Changes) error {
 				count = change.Baseline
 			}
 			estimate := math.Round(count.Estimate / side.scale)
-			answer.Results = append(answer.Results, query.Result{Key: change.Key, Estimate: estimate, Lower: estimate, Upper: estimate})
+			answer.Results = append(answer.Results, query.Result{Key: change.Key, Estimate: estimate, Lower: estimate, Upper: math.Round(count.Upper / side.scale)})
 		}
 		for _, key := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(keys, m.listKeys(r.dimension))))) {
 			trueDifferences[key] += side.weight * m.sumKey(r.selection, required, key)

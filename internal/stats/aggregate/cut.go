@@ -50,6 +50,10 @@ func (t *Table) setCutEntries(cut *summary.CutTable) error {
 		return err
 	}
 	t.Entries, t.cut = NewEntries(entries), &cutSource{CutTable: cut, measured: t.Scopes, omittedSum: cut.EstimateOmittedSum(entries)}
+	if cut.IsReassigned() {
+		t.Scopes = t.Scopes.AddReassigned(t.cut.omittedSum)
+		t.cut.measured, t.KeyScopes = t.Scopes, nil
+	}
 	var isBounded bool
 	if t.cut.omittedKey, isBounded = cut.BoundOmittedKey(); !isBounded {
 		t.cut.omittedKey = t.cut.omittedSum

@@ -60,7 +60,22 @@ func (a *Aggregate) listGroups(weights listWeights, dimension traffic.Dimension)
 }
 
 func computeScopes(table *summary.Table, weight float64) Scopes {
-	return Scopes{table.Header.ComputeScope(traffic.Packets, table.Dimension, weight), table.Header.ComputeScope(traffic.Bytes, table.Dimension, table.LimitByteWeight(weight))}
+	reassigned, isReassigned := table.EstimateReassigned()
+	if isReassigned {
+		weight = table.Weight() // Even a watched or listed key may own packets that were rounded as another's.
+	}
+	scopes := Scopes{table.Header.ComputeScope(traffic.Packets, table.Dimension, weight), table.Header.ComputeScope(traffic.Bytes, table.Dimension, table.LimitByteWeight(weight))}
+	if isReassigned {
+		return scopes.AddReassigned(reassigned)
+	}
+	return scopes
+}
+
+// AddReassigned returns s with counts, which were made under an earlier customer map, as undecided loss.
+func (s Scopes) AddReassigned(counts summary.Counts) Scopes {
+	return s.Add(Scopes{
+		interval.Scope{Loss: counts.Packets, Undecided: counts.Packets}, interval.Scope{Loss: counts.Bytes, Undecided: counts.Bytes},
+	})
 }
 
 // applyLists returns scope with the weights of keys. Only a single key can be listed.

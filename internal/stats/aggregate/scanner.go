@@ -73,7 +73,11 @@ func (s *Scanner) Scan(direction traffic.Direction, scope Scope, dimension traff
 	}
 	scanned := s.scopes[scannedID{scope, direction}]
 	if scanned == nil {
-		scanned = a.classifyScope(scope, a.listReports(scope), func(*edgeReport) bool { return true })
+		scanned = a.classifyScope(scope, a.listReports(scope), func(report *edgeReport) coverage.Status {
+			status := coverage.Classify(report.edge, direction, report.Describe(direction), true)
+			status.EstimateLoad(a.config.EstimateLoad, report.edge.ID, direction)
+			return status
+		})
 		s.scopes[scannedID{scope, direction}] = scanned
 	}
 	if !a.config.Schema.IsCounted(dimension) || len(scanned.reports) == 0 && scope != (Scope{}) {
@@ -89,28 +93,30 @@ func (s *Scanner) Scan(direction traffic.Direction, scope Scope, dimension traff
 			following[prefetchDistance].PrefetchTable(tableIndex)
 		}
 		table := a.findOwnTable(&report.Report, scanned.summaries[index], dimension)
-		if table == nil {
-			content.Coverage = nil
-			continue
+		if table == nil || table.MayLackReassigned() {
+			if content.Coverage = nil; table == nil {
+				continue
+			}
 		}
 		if content.addTable(table); report.isInWholeBundle && report.Summary.Member.Site != nil {
 			content.addTable(report.Summary.Member.Site.SelectDirection(direction).FindTable(a.config.Schema, dimension))
 		}
 	}
 	if content.Coverage == nil {
-		content.Coverage = a.classifyScope(scope, scanned.reports, func(report *edgeReport) bool { return a.findTable(&report.Report, dimension) != nil }).coverage
+		content.Coverage = a.classifyScope(scope, scanned.reports, func(report *edgeReport) coverage.Status {
+			status, _ := a.classifyReport(report, dimension)
+			return status
+		}).coverage
 	}
 	return visit(content)
 }
 
-// classifyScope returns the state of scope in the aggregate's direction. It calls hasTable only for usable reports.
-func (a *Aggregate) classifyScope(scope Scope, reports []edgeReport, hasTable func(*edgeReport) bool) *scannedScope {
+// classifyScope returns the state of scope in the aggregate's direction.
+func (a *Aggregate) classifyScope(scope Scope, reports []edgeReport, classify func(*edgeReport) coverage.Status) *scannedScope {
 	scanned, tally := &scannedScope{reports: reports}, coverage.NewTally()
 	for index := range reports {
 		report := &reports[index]
-		source := report.Describe(a.direction)
-		status := coverage.Classify(report.edge, a.direction, source, source.IsUsable() && hasTable(report))
-		status.EstimateLoad(a.config.EstimateLoad, report.edge.ID, a.direction)
+		status := classify(report)
 		if tally.AddStatus(report.edge, status); status.IsCounted() {
 			scanned.counted, scanned.summaries = append(scanned.counted, report), append(scanned.summaries, report.Summary.SelectDirection(a.direction))
 		}

@@ -88,6 +88,9 @@ func (a *Aggregate) classifyReport(report *edgeReport, dimension traffic.Dimensi
 		table = a.findTable(&report.Report, dimension)
 	}
 	status := coverage.Classify(report.edge, a.direction, source, table != nil)
+	if status.IsCounted() && status.Loss.Reason == "" && table.MayLackReassigned() {
+		status.Loss.Reason = traffic.ReasonConfigurationMismatch
+	}
 	status.EstimateLoad(a.config.EstimateLoad, report.edge.ID, a.direction)
 	return status, table
 }

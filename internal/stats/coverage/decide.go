@@ -134,6 +134,11 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 			unknownLoadCount += counted.EdgeEpochCount - coveredEdgeEpochCount
 		}
 	}
+	isReassigned := func(gap Gap) bool { return gap.Reason == traffic.ReasonConfigurationMismatch && gap.Reasons == "" }
+	if slices.ContainsFunc(c.Degraded, isReassigned) && facts.Catalog.isUnaffectedByMaps() {
+		c.Degraded = slices.DeleteFunc(c.Degraded, isReassigned)
+		c.UnlistedDegraded = slices.DeleteFunc(c.UnlistedDegraded, func(count GapCount) bool { return count.Reason == traffic.ReasonConfigurationMismatch })
+	}
 	c.Degraded = facts.appendAmendedGaps(c.Degraded, shards, options.IsRange)
 	if options.AbridgesGaps {
 		c.Missing, c.UnlistedMissing = abridgeGaps(c.Missing, c.UnlistedMissing)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -29,6 +31,19 @@ type Catalog struct {
 	// CustomerMaps and UnmappedCustomers are as in Coverage.
 	CustomerMaps      []CustomerMap
 	UnmappedCustomers []string
+	// LoadReassignments, if set, returns the result of catalog.Catalog.ListReassignedIDs for the answer's epochs.
+	LoadReassignments func() (ids *roaring.Bitmap, isComplete bool)
+	// CustomerIDs, unless empty, has all the customers whose packets the answer counts. None is traffic.None.
+	CustomerIDs []uint32
+}
+
+// isUnaffectedByMaps reports whether the answer counts only customers that have the same packets under the maps that edges got late.
+func (c *Catalog) isUnaffectedByMaps() bool {
+	if c.LoadReassignments == nil || len(c.CustomerIDs) == 0 {
+		return false
+	}
+	ids, isComplete := c.LoadReassignments()
+	return isComplete && !slices.ContainsFunc(c.CustomerIDs, ids.Contains)
 }
 
 // CustomerMap names a customer map, and the epoch from which it applies.

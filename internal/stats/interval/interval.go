@@ -66,7 +66,8 @@ type Scope struct {
 	IsVarianceOverstated bool
 	// Loss is the counted loss, all of which may have belonged to any one key.
 	Loss Estimate
-	// Undecided is a part of Loss that only the customers of shared addresses can own. It may be understated.
+	// Undecided is a part of Loss that only the customers of shared addresses can own, or those whose addresses a
+	// map has changed that the edge got late. It may be understated.
 	Undecided Estimate
 	// CutOff is another part of Loss: counted packets whose copies lack a field that is read. It may be understated.
 	CutOff Estimate

@@ -16,27 +16,50 @@ type ScopeNarrower func(scope interval.Scope, key string) interval.Scope
 // NewScopeNarrower returns a function that takes the undecided packets out of the scope of a key whose customer shares no
 // address. It changes nothing unless customers has mapDigest, which is that of the map with which the edges have counted.
 func NewScopeNarrower(request Request, customers *customer.Map, mapDigest uint64) ScopeNarrower {
+	return newScopeNarrower(request, customers, func(uint32) bool { return customers.Digest() == mapDigest })
+}
+
+// newScopeNarrower is NewScopeNarrower for the customers whose rows in customers are those with which the edges have counted.
+func newScopeNarrower(request Request, customers *customer.Map, hasSameRows func(id uint32) bool) ScopeNarrower {
 	return func(scope interval.Scope, key string) interval.Scope {
-		if scope.Undecided.Value == 0 || customers.Digest() != mapDigest {
+		if scope.Undecided.Value == 0 || request.IsTotalOnly {
 			return scope
 		}
 		id := cmp.Or(ParseCustomerID(request.Dimension, key, customers), ParseCustomerID(traffic.Customer, request.Filters[traffic.Customer], customers))
-		if customers.MayOwnUndecided(id) {
+		if customers.MayOwnUndecided(id) || !hasSameRows(id) {
 			return scope
 		}
 		return scope.ExcludeUndecided()
 	}
 }
 
-// newScopeNarrower returns a function that changes nothing unless all the epochs are known to have one map.
+// newScopeNarrower returns a function that changes nothing for a customer whose rows may differ among the maps of the epochs or of their edges.
 func (e *Engine) newScopeNarrower(request Request) ScopeNarrower {
 	// A catalog that is pruned lists its oldest map for the epochs before it too.
 	maps := e.Catalog.CustomerMaps
 	hasOneMap := len(maps) == 1 && maps[0].FirstEpoch <= e.Epoch+1-traffic.Epoch(max(e.EpochCount, 1))
-	if request.IsTotalOnly || !hasOneMap && (e.EpochCount > 1 || request.Steps.EpochCount > 0) {
-		return func(scope interval.Scope, _ string) interval.Scope { return scope }
+	hasSameMap := (hasOneMap || e.EpochCount <= 1 && request.Steps.EpochCount == 0) && e.Customers.Digest() == e.Schema.CustomerMapDigest
+	return newScopeNarrower(request, e.Customers, func(id uint32) bool {
+		if e.Catalog.LoadReassignments == nil {
+			return hasSameMap
+		}
+		ids, isComplete := e.Catalog.LoadReassignments()
+		return (hasSameMap || isComplete) && !ids.Contains(id)
+	})
+}
+
+// ListCountedCustomers returns the customers to which the keys or the filter of r confine it, or nil.
+func (r *Request) ListCountedCustomers(customers *customer.Map) (ids []uint32) {
+	if id := ParseCustomerID(traffic.Customer, r.Filters[traffic.Customer], customers); id != traffic.None {
+		return []uint32{id}
 	}
-	return NewScopeNarrower(request, e.Customers, e.Schema.CustomerMapDigest)
+	for _, key := range r.Keys {
+		ids = append(ids, ParseCustomerID(r.Dimension, key, customers))
+	}
+	if r.IsTotalOnly || r.DenseKeys != nil || slices.Contains(ids, traffic.None) {
+		return nil
+	}
+	return ids
 }
 
 // narrowRows returns rows with the scopes of results, which are in the same order.

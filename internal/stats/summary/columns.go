@@ -89,6 +89,9 @@ func (t *Table) AppendColumns(columns *Columns) error {
 	if t.convertKey != nil {
 		t.convertKeys(keys[start:])
 	}
+	if t.reassignment != nil {
+		columns.Keys = keys[:start+len(slices.DeleteFunc(keys[start:], func(key IndexedKey) bool { return t.reassignment.isLosing(key.Key()) }))]
+	}
 	if len(t.unrounded) == 0 {
 		return nil
 	}
@@ -107,7 +110,7 @@ func SumNoneCounts(tables []*Table) (sum Counts, err error) {
 				sum.Accumulate(&columns.Counts[columns.Keys[0].Index])
 			}
 		}
-		if t.convertKey != nil || len(t.unrounded) > 0 && t.unrounded[0].Key == (traffic.Key{}) {
+		if t.convertKey != nil || t.reassignment != nil || len(t.unrounded) > 0 && t.unrounded[0].Key == (traffic.Key{}) {
 			if err := t.visitColumns(addFirst); err != nil {
 				return sum, err
 			}

@@ -106,10 +106,13 @@ func (c *CutTable) BoundOmittedKey() (counts Counts, isBounded bool) {
 	return c.table.boundCounts(c.minCount - 1), true
 }
 
+// IsReassigned reports whether ReassignCustomers has changed the table. Any absent key may then be another customer's.
+func (c *CutTable) IsReassigned() bool { return c.table.reassignment != nil }
+
 // EstimateOmittedSum returns the sum of all absent keys: the edge's totals without entries, which is the result of ListEntries.
 func (c *CutTable) EstimateOmittedSum(entries []Entry) Counts {
 	header := c.table.Header
-	if c.minCount == 1 || header.SampledCount == 0 {
+	if c.minCount == 1 && !c.IsReassigned() || header.SampledCount == 0 {
 		return Counts{}
 	}
 	var kept Counts

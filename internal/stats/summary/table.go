@@ -51,6 +51,8 @@ type Table struct {
 	stream []byte
 	// convertKey is nil unless RenumberCustomers has changed the keys of stream.
 	convertKey func(traffic.Key) traffic.Key
+	// reassignment is nil unless ReassignCustomers has changed the table.
+	reassignment *reassignment
 	// isSite is set in the tables of a site. slopeCodes parallels the entries of such a table while it is being sealed.
 	isSite     bool
 	slopeCodes []uint8

@@ -13,7 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// queryCounts is "query [from=MARK] [to=MARK] [region=REGION] [edge=NAME] [by-customer] [from-rows] [check-bounds] [NODES]". It asks the first of
+// queryCounts is "query [from=MARK] [to=MARK] [region=REGION] [edge=NAME] [by-customer] [keys=(KEY,...)] [from-rows] [check-bounds] [NODES]". It asks the first of
 // NODES for the ingress packets from the epoch of from until before that of to. The default end is the last epoch whose
 // summaries are due, and the default length one epoch.
 //
@@ -28,7 +28,7 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	if line.Flag("by-customer") {
 		request.Dimension = traffic.Customer
 	}
-	request.ShouldReadRows = line.Flag("from-rows")
+	request.Keys, request.ShouldReadRows = line.List("keys"), line.Flag("from-rows")
 	if first == end-1 {
 		request.Epoch = &first
 	} else {
@@ -85,7 +85,9 @@ func (s *Scenario) countTruePackets(request query.Request, first, end traffic.Ep
 				} else if request.Dimension == traffic.Customer {
 					key = "none"
 				}
-				counts[key] += float64(f.Packets)
+				if request.Keys == nil || slices.Contains(request.Keys, key) {
+					counts[key] += float64(f.Packets)
+				}
 			}
 		}
 	}

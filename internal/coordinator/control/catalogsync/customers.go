@@ -96,7 +96,7 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 		return api.CustomerMapChange{}, fmt.Errorf("%w: the map %s; check it with a dry run, and confirm it if that is intended", errortype.ErrConflict, reply.ConfirmationReason)
 	}
 	if next.Digest() != current.NewestSchema().Customers.Digest || request.FirstEpoch != nil {
-		if current, err = a.commitCustomerMap(ctx, request, next); err != nil {
+		if current, err = a.commitCustomerMap(ctx, request, previous, next); err != nil {
 			return api.CustomerMapChange{}, err
 		}
 	}
@@ -106,8 +106,10 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 
 // commitCustomerMap stores next, while other changes proceed, and then makes a schema name it.
 // Only a change of schema deletes a stored map, and such a change makes this one a conflict.
-func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.CustomersRequest, next *customer.Map) (*catalog.Catalog, error) {
+func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.CustomersRequest, previous, next *customer.Map) (*catalog.Catalog, error) {
 	described := describeMap(next).Compact()
+	losingIDs, gainingIDs := customer.CompareOwners(previous, next)
+	described.Reassignments = []catalog.Reassignment{catalog.NewReassignment(previous.Digest(), losingIDs, gainingIDs)}
 	encoded := next.Encode()
 	if err := a.syncer.proposeCustomerMap(ctx, described.Digest, encoded); err != nil {
 		return nil, err
@@ -167,7 +169,7 @@ func (a *Admin) describeSilentOwners(ctx context.Context, current *catalog.Catal
 	ctx, cancel := context.WithTimeout(ctx, member.RemoteTimeout)
 	defer cancel()
 	if err := a.syncer.waitForSyncs(ctx, current.Version(), owners); err != nil {
-		return fmt.Sprintf("would leave a shard's counts by customer missing until it returns, because %v", err)
+		return fmt.Sprintf("would leave a shard's counts of the changed customers missing until it returns, because %v", err)
 	}
 	return ""
 }

@@ -51,8 +51,9 @@ type epochEntry struct {
 	// hasFailed is set if a background update has failed. Queries then repeat it, and report its error.
 	hasFailed atomic.Bool
 
-	// updateMutex protects added.
+	// updateMutex protects added and findLosing.
 	updateMutex sync.Mutex
+	findLosing  losingFinder
 	added       *roaring.Bitmap
 }
 
@@ -66,7 +67,7 @@ type openEntry struct {
 // newEntry returns an entry without summaries. estimateLoad may be nil.
 func newEntry(state *store.State, epoch traffic.Epoch, roster *aggregate.Roster, estimateLoad coverage.LoadEstimator) *epochEntry {
 	schema := state.Catalog.Schema(epoch)
-	return &epochEntry{added: roaring.New(), customers: schema.Customers, Aggregate: aggregate.New(aggregate.Config{
+	return &epochEntry{added: roaring.New(), customers: schema.Customers, findLosing: newLosingFinder(state.Catalog, epoch), Aggregate: aggregate.New(aggregate.Config{
 		Epoch: epoch, Schema: schema.SketchSchema(), Roster: roster, EstimateLoad: estimateLoad, IgnoresUnlistedEdges: true,
 	})}
 }
@@ -99,7 +100,7 @@ func (c *Cache) updateEntry(entry *epochEntry, state *store.State, epoch traffic
 	defer entry.updateMutex.Unlock()
 	reports := listConflicts(index)
 	err := c.store.ReadSummaries(epoch, coverage.SubtractEdges(index.Stored, entry.added), func(edge traffic.EdgeID, data []byte) error {
-		parsed, err := c.Validator.parseStored(epoch, edge, data, customers)
+		parsed, err := c.Validator.parseStored(epoch, edge, data, customers, entry.findLosing)
 		if err != nil {
 			return fmt.Errorf("the stored summary of edge %d for epoch %d: %w", edge, epoch, err)
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
@@ -37,6 +39,9 @@ func (c *Cache) NewHistoryReader(current *catalog.Catalog) *history.Reader {
 		HasDelayedMap:   func(epochs history.Range) bool { return c.delayedMaps.overlaps(epochs, c.store.ReadChanges) },
 		RecoveryVersion: current.RecoveryVersion(),
 		HasCustomerMap:  described.HasCustomerMap,
+		FindLosingIDs: func(epochs history.Range, digest uint64) *roaring.Bitmap {
+			return findLosingIDs(current, epochs, digest)
+		},
 	}
 }
 
@@ -68,6 +73,23 @@ func hasCustomerMap(current *catalog.Catalog, epochs history.Range, digest uint6
 		epoch = min(epoch, schema.FirstEpoch) - 1
 	}
 	return true
+}
+
+// findLosingIDs implements history.Reader.FindLosingIDs.
+func findLosingIDs(current *catalog.Catalog, epochs history.Range, digest uint64) *roaring.Bitmap {
+	union := roaring.New()
+	for epoch := epochs.Last; epoch >= epochs.First; {
+		schema := current.Schema(epoch)
+		if schema.Customers.Digest != digest {
+			ids := current.FindLosingIDs(epoch, digest)
+			if ids == nil {
+				return nil
+			}
+			union.Or(ids)
+		}
+		epoch = min(epoch, schema.FirstEpoch) - 1
+	}
+	return union
 }
 
 // delayedMaps has the epochs that release b89c8a0 summed under the previous customer map, because it copied the next late.

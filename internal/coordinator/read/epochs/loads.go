@@ -148,7 +148,8 @@ func (l *Loads) buildEdgeLoads(state *store.State, epoch traffic.Epoch, directio
 			if isCached {
 				parsed = entry.FindSummary(edge.ID)
 			}
-			if parsed == nil {
+			// A load names the mismatch of an edge's own map, which the cache has resolved.
+			if parsed == nil || !parsed.HasCustomerMap(schema.CustomerMapDigest) {
 				unread.Add(uint32(edge.ID))
 			}
 		}

@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"bytes"
+	"cmp"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
@@ -56,9 +57,9 @@ func (v *Validator) remove(edge traffic.EdgeID) validated {
 	return removed
 }
 
-// parseStored is summary.Parse for the stored summary of edge in epoch, with the IDs of customers. The result does not alias
-// stored, and must not be modified, since the planner may have it too.
-func (v *Validator) parseStored(epoch traffic.Epoch, edge traffic.EdgeID, stored []byte, customers catalog.CustomerMap) (*summary.Summary, error) {
+// parseStored is summary.Parse for the stored summary of edge in epoch, as if it were counted under customers. The result
+// does not alias stored, and must not be modified, since the planner may have it too. findLosing is as in summary.Summary.ReassignCustomers.
+func (v *Validator) parseStored(epoch traffic.Epoch, edge traffic.EdgeID, stored []byte, customers catalog.CustomerMap, findLosing losingFinder) (*summary.Summary, error) {
 	var found validated
 	v.mutex.Lock()
 	if epoch == v.epoch {
@@ -66,14 +67,31 @@ func (v *Validator) parseStored(epoch traffic.Epoch, edge traffic.EdgeID, stored
 	}
 	v.mutex.Unlock()
 	// Another summary of that edge can have been committed first.
-	if found.Summary != nil && len(customers.Renumberings) == 0 && bytes.Equal(found.encoded, stored) {
+	if found.Summary != nil && found.HasCustomerMap(customers.Digest) && bytes.Equal(found.encoded, stored) {
 		return found.Summary, nil
 	}
 	parsed, err := summary.Parse(bytes.Clone(stored))
 	for _, renumbering := range customers.Renumberings {
 		parsed.RenumberCustomers(renumbering.Digest, customers.Digest, renumbering.ConvertID)
 	}
-	return parsed, err
+	return parsed, cmp.Or(err, parsed.ReassignCustomers(customers.Digest, findLosing))
+}
+
+// losingFinder returns a test for the result of catalog.Catalog.FindLosingIDs, or nil.
+type losingFinder = func(digest uint64) func(id uint32) bool
+
+// newLosingFinder returns the losingFinder of epoch, which caches its results and is not safe for concurrent use.
+func newLosingFinder(current *catalog.Catalog, epoch traffic.Epoch) losingFinder {
+	found := map[uint64]func(uint32) bool{}
+	return func(digest uint64) func(uint32) bool {
+		if _, isCached := found[digest]; !isCached {
+			found[digest] = nil
+			if ids := current.FindLosingIDs(epoch, digest); ids != nil {
+				found[digest] = ids.Contains
+			}
+		}
+		return found[digest]
+	}
 }
 
 // clear frees the summaries that no merge will read.

@@ -34,7 +34,7 @@ func TestMergeReusesOnlyTheSummaryThatWasStored(t *testing.T) {
 	}{{100, 5, 5, true}, {100, 5, 6, false}, {99, 5, 5, false}, {900, 5, 5, true}, {101, 5, 5, true}} {
 		validated, err := validator.ValidateLive(sealPackets(test.epoch, test.validatedCount))
 		testkit.RequireNoError(t, err)
-		actual, err := validator.parseStored(test.epoch, 1, sealPackets(test.epoch, test.storedCount), catalog.CustomerMap{})
+		actual, err := validator.parseStored(test.epoch, 1, sealPackets(test.epoch, test.storedCount), catalog.CustomerMap{}, nil)
 		testkit.RequireNoError(t, err)
 		if actual.PacketCount != test.storedCount || (actual == validated) != test.isReused {
 			t.Errorf("%+v: the result has %d packets, and isReused is %t", test, actual.PacketCount, actual == validated)

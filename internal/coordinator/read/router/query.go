@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/read/epochs"
@@ -148,6 +151,16 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	var unknownIDs map[uint32]bool
 	schemas := state.Catalog.ListSchemas(queried.First, epoch)
 	engine.Catalog, unknownIDs = r.describeCustomers(&request, schemas, engine.Customers)
+	if len(engine.Catalog.CustomerMaps) > 0 {
+		first := queried.First
+		if request.Steps.EpochCount > 0 { // A pull has one loss for all the steps.
+			first = min(first, request.Steps.First)
+		}
+		engine.Catalog.CustomerIDs = request.ListCountedCustomers(engine.Customers)
+		engine.Catalog.LoadReassignments = sync.OnceValues(func() (*roaring.Bitmap, bool) {
+			return state.Catalog.ListReassignedIDs(first, engine.Customers.Digest())
+		})
+	}
 	uncertainSpans := listUncertainSpans(state, isCatalogCurrent)
 	subject := catalog.Subject{
 		Region: request.Region, Direction: request.Direction, First: queried.First, Last: epoch,

@@ -33,6 +33,9 @@ func (r *Reader) addLatePeriod(s *Snapshot, p, own period) error {
 		amended, movedRegions := r.findAmendment(s.request.Direction, p, marker)
 		s.latePeriods = append(s.latePeriods, latePeriod{p.late(), own, movedRegions})
 		s.amendments[p.late()] = amended
+		if reassigned, exists := s.reassignedPeriods[own]; exists {
+			s.reassignedPeriods[p.late()] = reassigned
+		}
 		s.revision += marker.GetRevision()
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/feed"
@@ -51,6 +52,8 @@ type Reader struct {
 	// HasCustomerMap reports whether the cluster has the customer map with digest in all the epochs.
 	// A shard that learns of a map late has recorded some epochs under the previous one.
 	HasCustomerMap func(epochs Range, digest uint64) bool
+	// FindLosingIDs, if set, returns the union of catalog.Catalog.FindLosingIDs over the epochs that have another map, or nil if one has none.
+	FindLosingIDs func(epochs Range, digest uint64) *roaring.Bitmap
 	// HasDelayedMap, if set, reports whether release b89c8a0, which recorded no digest, applied a customer map only after some of the epochs.
 	HasDelayedMap func(epochs Range) bool
 	// RecoveryVersion is that of the catalog's last recovery, or 0.
@@ -80,7 +83,8 @@ func (r *Reader) OpenSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	s := &Snapshot{
 		db: r.DB.NewSnapshot(), checkCancellation: ctx.Err, request: request, roster: r.LoadRoster(request.Range), loadRoster: r.LoadRoster,
 		records: map[period]periodRecord{}, outdatedTables: map[regionPeriod]rangeGap{}, amendments: map[period]amendment{},
-		useMemory: func(byteCount int) error { return querybudget.UseMemory(ctx, byteCount) },
+		reassignedPeriods: map[period]reassignedPeriod{},
+		useMemory:         func(byteCount int) error { return querybudget.UseMemory(ctx, byteCount) },
 	}
 	if err := s.checkRead(r.partitionRange(ctx, s)); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -188,7 +192,7 @@ func (r *Reader) addPeriod(ctx context.Context, s *Snapshot, p period, held Rang
 		return nil
 	case !hasDimension(marker, s.request.Dimension):
 		return ErrNotCounted
-	case r.isMismatched(s, p, marker):
+	case r.isMismatched(s, p, marker) && !r.addReassigned(s, p, held, marker):
 		r.addGap(s, held, traffic.ReasonConfigurationMismatch)
 		return nil
 	case s.hasStaleConflict(p) && len(s.liveEpochs) >= maxRereadEpochCount:
@@ -315,13 +319,18 @@ func (r *Reader) isMismatched(s *Snapshot, p period, marker *historypb.Marker) b
 	if !s.request.Dimension.HasCustomer() {
 		return false
 	}
+	return r.hasDelayedMap(p, marker) || slices.ContainsFunc(marker.GetRuns(), func(run *historypb.EpochRun) bool {
+		return !r.HasCustomerMap(convertRun(run), run.GetCustomerMapDigest())
+	})
+}
+
+// hasDelayedMap is HasDelayedMap for the epochs of p that precede the runs of its marker.
+func (r *Reader) hasDelayedMap(p period, marker *historypb.Marker) bool {
 	withoutDigest := Range{p.first, p.end() - 1}
 	if runs := marker.GetRuns(); len(runs) > 0 {
 		withoutDigest.Last = convertRun(runs[0]).First - 1
 	}
-	return withoutDigest.EpochCount() > 0 && r.HasDelayedMap != nil && r.HasDelayedMap(withoutDigest) || slices.ContainsFunc(marker.GetRuns(), func(run *historypb.EpochRun) bool {
-		return !r.HasCustomerMap(convertRun(run), run.GetCustomerMapDigest())
-	})
+	return withoutDigest.EpochCount() > 0 && r.HasDelayedMap != nil && r.HasDelayedMap(withoutDigest)
 }
 
 // hasOutdatedRegion reports whether the request may read a region whose table of p is left out.

@@ -58,6 +58,8 @@ type Snapshot struct {
 	staleLatePeriods []period
 	// amendments has the periods whose marker precedes a change of their roster.
 	amendments map[period]amendment
+	// reassignedPeriods has those of periods and latePeriods that may have been recorded under an earlier customer map.
+	reassignedPeriods map[period]reassignedPeriod
 	// outdatedTables lists the regions' tables that were recorded before an edge moved in or out.
 	// One edge cannot be subtracted from a table, so each is a gap. The fleet's tables stay valid.
 	outdatedTables map[regionPeriod]rangeGap
@@ -217,6 +219,7 @@ func (s *Snapshot) readPeriods(periods []period, id traffic.TableID, selection k
 				}
 				silent.moveBefore(&t.coverage)
 			}
+			s.omitReassigned(t, remaining[index], scope)
 			if err := selection.reportMemory(t); err != nil {
 				return nil, err
 			}
