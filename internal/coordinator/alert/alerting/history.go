@@ -17,6 +17,8 @@ import (
 const (
 	// maxHistoryBytes holds about 50,000 firings with their evidence.
 	maxHistoryBytes = 256 << 20
+	// firingCommandBytes is the size from which a command takes no further firing.
+	firingCommandBytes = 1 << 20
 	// evidenceSuffix follows a firing's ID in the key of its evidence.
 	evidenceSuffix = "/evidence"
 )
@@ -40,12 +42,14 @@ func (s firingHistory) findFirstID() string {
 // StoreFirings implements alert.History, on the leader of the first shard.
 func (s firingHistory) StoreFirings(ctx context.Context, alerts []alert.Alert, version uint64) error {
 	var err error
+	byteCount := 0
 	batch := store.FiringBatch{Records: map[string]store.FiringRecord{}, FirstKey: s.findFirstID(), MaxBytes: maxHistoryBytes}
 	addRecord := func(key string, value any, version uint64) {
 		data, encodeErr := json.Marshal(value)
 		batch.Records[key], err = store.FiringRecord{Version: version, Data: data}, errors.Join(err, encodeErr)
+		byteCount += len(data)
 	}
-	for _, record := range alerts {
+	for index, record := range alerts {
 		switch evidence := record.Evidence; {
 		case evidence != nil && evidence.Revision > 0:
 			addRecord(record.ID+evidenceSuffix, evidence, finalVersion+evidence.Revision)
@@ -58,12 +62,20 @@ func (s firingHistory) StoreFirings(ctx context.Context, alerts []alert.Alert, v
 		}
 		record.Evidence = nil
 		addRecord(record.ID, record, version)
+		if byteCount < firingCommandBytes && index < len(alerts)-1 {
+			continue
+		}
+		command, encodeErr := store.EncodeFirings(batch)
+		if err = errors.Join(err, encodeErr); err == nil {
+			err = s.log.ProposeCommand(ctx, command)
+		}
+		if err != nil {
+			return err
+		}
+		clear(batch.Records)
+		byteCount = 0
 	}
-	command, encodeErr := store.EncodeFirings(batch)
-	if err = errors.Join(err, encodeErr); err != nil {
-		return err
-	}
-	return s.log.ProposeCommand(ctx, command)
+	return nil
 }
 
 // ReadFirings implements alert.History.

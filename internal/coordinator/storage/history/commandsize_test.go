@@ -1,15 +1,21 @@
 package history
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/proto/historypb"
 )
 
 // maxSplitCommandBytes is the largest command that the committer builds from records that are submitted at commandBytes.
@@ -84,5 +90,31 @@ func TestLargeTableIsSplitAmongCommandsAndNeverReadInPart(t *testing.T) {
 	stored, err := readTable(f.db, p, id, selectAllKeys())
 	if err != nil || len(stored.entries) != len(large.entries) || !slices.Equal(slices.Compact(coveredCounts), []int{2, 4}) {
 		t.Errorf("%d of %d entries are stored, %v, and the commands left %v edge-epochs covered, expected 2 and then 4", len(stored.entries), len(large.entries), err, coveredCounts)
+	}
+}
+
+// The gaps of a header, and the idle regions with their marker, cannot be split. A command also has what the committer has collected before them.
+func TestGapsOfTheLargestShardFitACommand(t *testing.T) {
+	const edgeCount, regionCount = 100_000, 4000
+	formatName := func(index int) string { return fmt.Sprintf("%0*d", catalog.MaxNameBytes, index) }
+	load := coverage.Load{{Sum: 1e9, EpochCount: 8640}, {Sum: 1e12, EpochCount: 8640}}
+	missing, regions := &table{coverage: coverage.NewTally()}, make([]*historypb.IdleRegion, regionCount)
+	for index := range edgeCount {
+		id := traffic.EdgeID(1<<31 + index)
+		missing.coverage.Missing[id] = coverage.Gap{Edge: formatName(index), Reason: traffic.ReasonConfigurationMismatch, EpochCount: 8640, Reasons: "configuration_mismatch:4320,no_summary:4320"}
+		missing.coverage.Loads[id] = load
+		region := cmp.Or(regions[index%regionCount], &historypb.IdleRegion{Region: formatName(index)})
+		gap := &historypb.Gap{EdgeId: uint32(id), Edge: formatName(index), EpochCount: 8640}
+		setGapLoad(gap, load)
+		region.Missing, regions[index%regionCount] = append(region.Missing, gap), region
+	}
+	header, err := encodeHeader(missing, missing)
+	var idle commandBuffer
+	testkit.RequireNoError(t, errors.Join(err, idle.writeIdleRegions(period{}, idleRegions{regions, regions}, &historypb.Marker{}, nil)))
+	for name, byteCount := range map[string]int{"a table": len(header) + maxWholeWriteEntryCount*maxEntryBytes, "the idle regions": len(idle.data)} {
+		if byteCount += maxSplitCommandBytes; byteCount > replica.MaxCommandBytes {
+			t.Errorf("a command with %s has %d bytes, and the limit is %d", name, byteCount, replica.MaxCommandBytes)
+		}
+		t.Logf("%s: %d bytes", name, byteCount)
 	}
 }
