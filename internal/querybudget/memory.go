@@ -35,17 +35,19 @@ func NewMemory(availableBytes int64) *Memory {
 	return &Memory{Tables: NewPool(unitBytes), Exports: NewPool(unitBytes), Replies: NewPool(unitBytes / 2)}
 }
 
-// Pool grants bytes in the order of the requests. A request for more than its capacity gets all of it, and so runs alone.
-// It is safe for concurrent use.
+// Pool grants bytes in the order of the requests, except that a small one passes all waiting large ones but the first.
+// A request for more than its capacity gets all of it, and so runs alone. It is safe for concurrent use.
 type Pool struct {
 	capacityBytes int64
 	bytes         *semaphore.Weighted
 	waiterCount   atomic.Int64
+	// largeTurn is held by the one large request that waits for bytes, so that a small one waits for no other.
+	largeTurn *semaphore.Weighted
 }
 
 // NewPool returns a pool of capacityBytes.
 func NewPool(capacityBytes int64) *Pool {
-	return &Pool{capacityBytes: capacityBytes, bytes: semaphore.NewWeighted(capacityBytes)}
+	return &Pool{capacityBytes: capacityBytes, bytes: semaphore.NewWeighted(capacityBytes), largeTurn: semaphore.NewWeighted(1)}
 }
 
 // CapacityBytes returns the size of the pool.
@@ -61,6 +63,12 @@ func (p *Pool) Reserve(ctx context.Context, byteCount int64) (release func(), _ 
 		p.waiterCount.Add(1)
 		defer p.waiterCount.Add(-1)
 		defer Pause(ctx)()
+		if byteCount > p.roundUp(1) {
+			if err := p.largeTurn.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer p.largeTurn.Release(1)
+		}
 		if err := p.bytes.Acquire(ctx, byteCount); err != nil {
 			return nil, err
 		}

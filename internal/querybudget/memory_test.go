@@ -74,3 +74,26 @@ func TestFullPoolDelaysOnlyLargeReads(t *testing.T) {
 		}
 	})
 }
+
+// An alert's baseline or a dashboard must not wait for all the steps of a large series.
+func TestSmallReadPassesWaitingLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(1 << 40)
+		var steps sync.WaitGroup
+		defer steps.Wait()
+		for range 100 {
+			steps.Go(func() {
+				if release, err := pool.Reserve(t.Context(), pool.CapacityBytes()); err == nil {
+					time.Sleep(time.Second)
+					release()
+				}
+			})
+		}
+		synctest.Wait()
+		start := time.Now()
+		err := pool.Run(t.Context(), func(ctx context.Context) error { return UseMemory(ctx, 4*megabyte) })
+		if err != nil || time.Since(start) > 2*time.Second {
+			t.Errorf("the small read has returned %v after %s, expected it to wait for two steps", err, time.Since(start))
+		}
+	})
+}

@@ -145,7 +145,12 @@ func newQueryQueues() queryQueues {
 // that takes no dimension has a queue of its own, and so has one that can stream for hours.
 func (q queryQueues) newSelector(route route) func(url.Values) *readQueue {
 	if !slices.Contains(route.parameters, "dimension") || slices.Contains(route.parameters, "resumed") {
-		own := newReadQueue("requests for "+route.pattern, maxEndpointReadCount, api.ReadTimeout)
+		maxRunningCount := maxEndpointReadCount
+		// A batch of the percentiles of all customers takes a gigabyte, and all processors but one.
+		if slices.Contains(route.parameters, "percentile") {
+			maxRunningCount = 1
+		}
+		own := newReadQueue("requests for "+route.pattern, maxRunningCount, api.ReadTimeout)
 		return func(url.Values) *readQueue { return own }
 	}
 	return func(parameters url.Values) *readQueue {

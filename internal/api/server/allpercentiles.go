@@ -10,7 +10,6 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/report"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
@@ -32,24 +31,22 @@ func (s *server) serveAllPercentiles(w http.ResponseWriter, r *http.Request, par
 	if newest := s.Backend.ChooseDefaultEpoch(); !request.IsEndExact || request.End.After((newest + 1).End()) {
 		request.End = slices.MinFunc([]time.Time{request.End, newest.End()}, time.Time.Compare)
 	}
-	// A batch takes a gigabyte and all processors but one.
-	if !s.allPercentiles.TryLock() {
-		return errortype.NewProblem(http.StatusTooManyRequests, "this coordinator is already computing the percentiles of all customers")
-	}
-	defer s.allPercentiles.Unlock()
+	w = newStallWriter(w, func() bool { return hasQueueWaiter(r.Context()) })
 	controller, isStarted := http.NewResponseController(w), false
-	err = report.ComputeAllPercentiles(r.Context(), s.Backend, request, percentile, func(batch report.PercentileBatch) error {
-		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if !isStarted {
-			isStarted = true
-			w.Header().Set("Content-Type", api.JSONLinesContentType)
-		}
-		batch.Uncovered = batch.Uncovered.Append(request.End, requestedEnd.Truncate(time.Duration(batch.StepSeconds)*time.Second), query.PeriodNotEnded)
-		return cmp.Or(api.WriteJSON(w, batch), controller.Flush())
+	queueErr := runInQueue(r.Context(), func() {
+		err = report.ComputeAllPercentiles(r.Context(), s.Backend, request, percentile, func(batch report.PercentileBatch) error {
+			_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+			if !isStarted {
+				isStarted = true
+				w.Header().Set("Content-Type", api.JSONLinesContentType)
+			}
+			batch.Uncovered = batch.Uncovered.Append(request.End, requestedEnd.Truncate(time.Duration(batch.StepSeconds)*time.Second), query.PeriodNotEnded)
+			return cmp.Or(api.WriteJSON(w, batch), controller.Flush())
+		})
 	})
 	if err != nil && isStarted {
 		s.Logger.Warn("percentiles of all customers aborted", "error", err)
 		panic(http.ErrAbortHandler)
 	}
-	return err
+	return cmp.Or(queueErr, err)
 }

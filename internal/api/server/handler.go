@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,8 +64,6 @@ type server struct {
 	queries queryQueues
 	unusual report.UnusualFinder
 	replies *unsentReplies
-	// allPercentiles is held while the percentiles of all customers are computed.
-	allPercentiles sync.Mutex
 	// optionalPulls limits the queries that have left their queue for a pull, to maxPulledReadCount.
 	optionalPulls *semaphore.Weighted
 	// optionalRowReads limits the reads of sample rows that may only improve an answer.
