@@ -82,6 +82,16 @@ func (c *Catalog) ScanLabels() iter.Seq[LabelSet] {
 	}
 }
 
+// ListRelabeledTargets returns the targets whose labels were set or removed after the catalog had version.
+func (c *Catalog) ListRelabeledTargets(version uint64) (targets []LabelTarget) {
+	for _, record := range c.labels.Scan {
+		if record.Version > version {
+			targets = append(targets, record.LabelTarget)
+		}
+	}
+	return targets
+}
+
 // listSnapshotLabels returns the results of ScanLabels, and the sets with IsJoinBase.
 func (c *Catalog) listSnapshotLabels() (sets []LabelSet) {
 	for _, record := range c.labels.Scan {

@@ -7,15 +7,20 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
-// Network connects endpoints in memory, without delay.
+// Network connects endpoints in memory. Only a route in delays has a delay.
 type Network struct {
 	mutex       sync.Mutex
 	listeners   map[string]*listener
 	connections map[*connection]bool
 	// blocked has a channel for each blocked route, which is closed when it heals.
 	blocked map[route]chan struct{}
+	// delays applies to each direction.
+	delays map[route]time.Duration
 	// isolated lists the sources and addresses that have no connections.
 	isolated []string
 }
@@ -29,7 +34,7 @@ func (r route) touches(endpoints []string) bool {
 
 // NewNetwork returns a network without listeners, for a test within Run that starts coordinators without a Cluster.
 func NewNetwork() *Network {
-	return &Network{listeners: map[string]*listener{}, connections: map[*connection]bool{}, blocked: map[route]chan struct{}{}}
+	return &Network{listeners: map[string]*listener{}, connections: map[*connection]bool{}, blocked: map[route]chan struct{}{}, delays: map[route]time.Duration{}}
 }
 
 // Listen binds address, which replaces any earlier listener of it.
@@ -100,17 +105,27 @@ func (n *Network) connect(r route) (client, server net.Conn) {
 
 // relay buffers one direction of c, and holds its bytes and its end while the route is blocked.
 func (n *Network) relay(ctx context.Context, c *connection, source, destination net.Conn) {
-	chunks := make(chan []byte, 256)
+	type delayedChunk struct {
+		data  []byte
+		dueAt time.Time
+	}
+	chunks := make(chan delayedChunk, 256)
 	go func() {
 		defer close(chunks)
 		buffer := make([]byte, 8<<10)
 		for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
-			chunks <- slices.Clone(buffer[:size])
+			n.mutex.Lock()
+			dueAt := time.Now().Add(n.delays[c.route])
+			n.mutex.Unlock()
+			chunks <- delayedChunk{slices.Clone(buffer[:size]), dueAt}
 		}
 	}()
 	for chunk := range chunks {
+		if delay := time.Until(chunk.dueAt); delay > 0 {
+			wait.Sleep(ctx, delay)
+		}
 		if n.waitForRoute(c.route, ctx.Done()) {
-			_, _ = destination.Write(chunk) // The other direction's relay notices a closed end.
+			_, _ = destination.Write(chunk.data) // The other direction's relay notices a closed end.
 		}
 	}
 	n.waitForRoute(c.route, ctx.Done())
@@ -143,6 +158,14 @@ func (n *Network) setBlocked(r route, isBlocked bool) {
 		close(healed)
 		delete(n.blocked, r)
 	}
+}
+
+// SetRoundTrip delays the connections of the coordinator to target.
+func (n *Node) SetRoundTrip(target *Node, roundTrip time.Duration) {
+	network := n.cluster.network
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	network.delays[route{n.endpoint, target.Config.Peer.Address()}] = roundTrip / 2
 }
 
 // setIsolated closes and refuses the connections of the given sources and addresses, until the next call.

@@ -16,4 +16,4 @@
 
 **Cost.** A rule with over 1 KiB of texts can hold fewer alerts, and has the usual error beyond them.
 
-**Not covered.** `missing_rates` has an entry for each missing edge that carried a key. By arithmetic, 6,400 alerts with 256 such edges each would add about 50 MB.
+**The same mistake.** `missing_rates` has an entry for each missing edge that carried a key. By arithmetic, 6,400 alerts with 256 such edges each would add about 50 MB. The alerts now share 400,000 entries, and one that needs more keeps firing, with an error (`TestRatesOfManyMissingEdgesAndAlertsAreNotStored`).

@@ -20,4 +20,4 @@ I did not build the suggested subtraction of the newest epoch. If a flood ends w
 
 **Cost.** A pulled rule's alert can clear up to two minutes later if a busy edge stops during it. Each unread edge costs one more query of its total.
 
-**Still open (22).** An idle edge whose total is over the threshold holds an alert that has no evidence, after an outage beyond the retention. The rule now has an error. History does not know a key's edges, and the sample rows of the edge's last minute die with it.
+**Still open (22).** An idle edge whose total is over the threshold holds an alert that has no evidence, after an outage beyond the retention. The rule now has an error. History does not know a key's edges, and the sample rows of the edge's last minute die with it. `TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage` shows it.

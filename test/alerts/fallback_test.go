@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,6 +158,40 @@ func TestFallbackWithForFiresUntilTheFirstShardDoes(t *testing.T) {
 		}
 		if _, last := f.listFirings(); last[0].Annotations["resolution"] != string(alert.HandedOver) {
 			t.Errorf("the first alert is %+v, expected it to be handed over", last[0])
+		}
+	})
+}
+
+// startDistantFleet returns after a flood on each of two edges of shard 1, of which the second was reported late.
+func startDistantFleet(t *testing.T, roundTrip time.Duration) *fleet {
+	f := startFleet(t, testcluster.Options{ShardCount: 2}, "fra-1", "ams-1", "ams-2")
+	f.Shards[0][0].SetRoundTrip(f.Shards[1][0], roundTrip)
+	f.Shards[1][0].SetRoundTrip(f.Shards[0][0], roundTrip)
+	f.setRules(newRule("Live", "", "ams-1"), newRule("Late", "", "ams-2"))
+	f.hosts["ams-2"].SetCutOff(true)
+	f.scheduleFlood("ams-1", 2)
+	f.scheduleFlood("ams-2", 2)
+	time.Sleep(time.Minute)
+	f.hosts["ams-2"].SetCutOff(false)
+	time.Sleep(time.Minute)
+	return f
+}
+
+func TestDistantShardDoesNotFallBackAndHasLateAlerts(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startDistantFleet(t, 400*time.Millisecond)
+		f.expectFirings("Live 443 cleared", "Late 443 late")
+		f.expectLateErrors()
+	})
+}
+
+// The round trip exceeds member.PollTimeout. Once this fails with the alerts of the test above, merge the two and remove the known issue.
+func TestKnownBugShardBeyondThePollTimeoutFallsBackForGood(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startDistantFleet(t, 700*time.Millisecond)
+		f.expectFirings("Live 443 fallback_shard=1 cleared")
+		if actual := f.readState().Evaluations["Late"].Error; !strings.Contains(actual, "no coordinator of shard 1 is reachable") {
+			t.Errorf("the rule has the error %q, expected one about shard 1", actual)
 		}
 	})
 }

@@ -263,3 +263,47 @@ func TestMissingEdgeKeepsAtMostItsLoadAfterALongOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestLateFloodFiresUnlessTheLabelsOfItsOwnEdgesHaveChanged(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1", "lon-1", "sin-1")
+		f.setLabel(catalog.LabelTarget{Region: "fra"}, "continent", "europe")
+		europe, asia, groups := newRule("Europe", "", ""), newRule("Asia", "", ""), newRule("Groups", "", "")
+		europe.MatchLabels, asia.MatchLabels, groups.By = traffic.LabelFilter{"continent": "europe"}, traffic.LabelFilter{"continent": "asia"}, "label.continent"
+		f.setRules(europe, asia, groups)
+		for _, name := range []string{"fra-1", "sin-1"} {
+			f.hosts[name].SetCutOff(true)
+			f.scheduleFlood(name, 2)
+		}
+		time.Sleep(time.Minute)
+		f.setLabel(catalog.LabelTarget{Region: "sin"}, "continent", "asia")
+		f.hosts["fra-1"].SetCutOff(false)
+		f.hosts["sin-1"].SetCutOff(false)
+		time.Sleep(time.Minute)
+		f.expectFirings("Europe 443 late", "Groups europe+443 late")
+		for name, evaluation := range f.readState().Evaluations {
+			if strings.Contains(evaluation.Error, "after a change of the rule's labels") != (name != "Europe") {
+				t.Errorf("rule %s has the error %q", name, evaluation.Error)
+			}
+		}
+	})
+}
+
+// The edge ams-2 has more than the threshold in other keys. Once this fails because the alert clears, invert it and remove the known issue.
+func TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, twoShards, "fra-1", "ams-1", "ams-2")
+		f.setSmallPrefixes("ams-2", 20, 200)
+		f.setRules(newRule("Regions", "fra,ams", ""))
+		f.scheduleFlood("ams-1", 6)
+		time.Sleep(45 * time.Second)
+		f.StopShard(0)
+		f.hosts["ams-2"].Stop()
+		time.Sleep(5 * time.Minute)
+		f.StartShard(0)
+		time.Sleep(time.Minute)
+		if actual := f.readState().Evaluations["Regions"].Error; !strings.Contains(actual, "unknown whether the missing edge ams-2 has carried it") {
+			t.Errorf("the rule has the error %q, expected one about an alert that ams-2 holds", actual)
+		}
+	})
+}

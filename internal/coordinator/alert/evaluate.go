@@ -34,7 +34,7 @@ type evaluator struct {
 	// source is nil while a repeat is applied. querier is it, or one of its selections.
 	source  source
 	querier Querier
-	// labelEpoch is the result of findLabelEpoch. No earlier epoch counts toward For, or fires a late alert.
+	// labelEpoch is the result of findLabelEpoch. No earlier epoch counts toward For.
 	labelEpoch traffic.Epoch
 }
 

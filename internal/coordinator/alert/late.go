@@ -223,9 +223,8 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 		return math.MaxUint64, nil
 	}
 	fire := e.fireLate
-	// The catalog has only the present labels, under which the traffic may not have been in the scope at its time.
 	if epoch < e.labelEpoch {
-		fire = e.recordRelabeled
+		fire = e.newRelabeledFirer()
 	}
 	if loss := e.describeLoss(candidates); !e.rule.IsBelow() && loss.Upper > loss.Above {
 		fire(loss, now)
@@ -265,10 +264,22 @@ func (e evaluator) fireLate(alert Alert, now time.Time) {
 	}
 }
 
-// recordRelabeled gives the rule an error in place of alert, unless that has been notified.
-func (e evaluator) recordRelabeled(alert Alert, now time.Time) {
-	if !e.state.hasNotified(alert) {
-		e.recordSkipped(alert.Epoch, fmt.Sprintf("has %q past the threshold, but was reported after a change of the rule's labels", alert.FormatSubject()), now)
+// newRelabeledFirer returns fireLate for one epoch before labelEpoch. The catalog has only the present labels, so an alert fires only if
+// those of its own edges are unchanged, and the rule otherwise has an error. A rule with Below depends on the other edges too, and For begins again.
+func (e evaluator) newRelabeledFirer() func(Alert, time.Time) {
+	isRelabeled := map[string]bool{}
+	return func(alert Alert, now time.Time) {
+		if e.state.hasNotified(alert) {
+			return
+		}
+		if _, isKnown := isRelabeled[alert.Group]; !isKnown {
+			isRelabeled[alert.Group] = e.rule.IsBelow() || e.rule.For > 0 || e.source.hasRelabeledEdges(alert.Group, alert.Epoch)
+		}
+		if isRelabeled[alert.Group] {
+			e.recordSkipped(alert.Epoch, fmt.Sprintf("has %q past the threshold, but was reported after a change of the rule's labels", alert.FormatSubject()), now)
+		} else {
+			e.storeLate(alert, now)
+		}
 	}
 }
 

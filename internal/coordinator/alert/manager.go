@@ -67,8 +67,9 @@ type Manager struct {
 	writeMutex     sync.Mutex
 	writtenVersion uint64
 	// These belong to Step.
-	reused       reusedAnswers
-	lateAttempts lateAttempts
+	reused          reusedAnswers
+	lateAttempts    lateAttempts
+	catalogVersions catalogVersions
 	notifier
 	standingRules
 	rulePulls
@@ -77,10 +78,11 @@ type Manager struct {
 // NewManager returns a manager that has not read the state yet.
 func NewManager(dependencies Dependencies) *Manager {
 	return &Manager{
-		Dependencies: dependencies,
-		reused:       reusedAnswers{},
-		lateAttempts: lateAttempts{},
-		notifier:     newNotifier(),
+		Dependencies:    dependencies,
+		reused:          reusedAnswers{},
+		lateAttempts:    lateAttempts{},
+		catalogVersions: catalogVersions{},
+		notifier:        newNotifier(),
 		standingRules: standingRules{
 			QueriesChanged: make(chan struct{}, 1), RisesDue: make(chan struct{}, 1), sums: standing.NewSums(0, nil), relays: map[string]RelayStatus{},
 		},
@@ -117,6 +119,7 @@ func (m *Manager) Step(ctx context.Context, now time.Time) error {
 func (m *Manager) takeStep(ctx context.Context, querier Querier, now time.Time, evaluate func(*storedState, []source)) error {
 	m.dropUnusedPulls(now)
 	m.reused.dropUnused(now)
+	m.catalogVersions.recordVersion(m.Cluster.ReadCatalog().Version(), now)
 	pushed, means := newStepQuerier(querier), newStepQuerier(minuteQuerier{querier: querier})
 	var queriesErr error
 	err := m.commitChange(ctx, func(state *storedState) {

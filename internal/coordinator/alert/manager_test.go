@@ -118,8 +118,8 @@ func (c *cluster) Query(ctx context.Context, request query.Request) (*query.Answ
 	rates := map[string]bounds{}
 	maps.Copy(rates, data.keys)
 	for edge, edgeRates := range data.edges {
-		for key, rate := range edgeRates {
-			if request.Edge == "" || request.Edge == edge {
+		if request.Edge == "" || request.Edge == edge {
+			for key, rate := range edgeRates {
 				rates[key] = bounds{rates[key][0] + rate, rates[key][1] + rate}
 			}
 		}

@@ -138,6 +138,9 @@ func (e evaluator) updateMissingRates(ctx context.Context, alerts []Alert, answe
 		maps.DeleteFunc(rates, func(edge string, rate float64) bool {
 			return !isMissing[edge] && answer.Epoch > alert.RiseEpoch || rate <= 0
 		})
+		if len(rates) > max(len(alert.MissingRates), maxMissingRateCount/len(e.state.Alerts)) {
+			continue
+		}
 		slices.Sort(unprovedEdges)
 		alert.MissingRates, alert.UnprovedEdges = rates, slices.DeleteFunc(slices.Compact(unprovedEdges), func(edge string) bool { return rates[edge] == 0 })
 		if suspectedEdges != nil && alert.Base != nil {

@@ -15,6 +15,8 @@ const (
 	maxFiringCount = 100 * maxRuleCount
 	// An alert counts once for each slotTextBytes of its texts in JSON.
 	slotTextBytes = 1024
+	// maxMissingRateCount is shared by the MissingRates of all alerts. One that needs more than its share does not clear.
+	maxMissingRateCount = 400_000
 	// maxLabelFilterBytes limits Rule.MatchLabels.
 	maxLabelFilterBytes = 4096
 )

@@ -1,6 +1,7 @@
 package alert_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -47,5 +48,23 @@ func TestLongLabelFilterIsRefused(t *testing.T) {
 	rule.MatchLabels = traffic.LabelFilter{"site": strings.Repeat("site,", 1000) + "site"}
 	if err := (alert.Config{Rules: []alert.Rule{rule}}).Validate(); !strings.Contains(fmt.Sprint(err), "match_labels has 5009 bytes") {
 		t.Errorf("Validate() = %v, expected an error about the length of match_labels", err)
+	}
+}
+
+func TestRatesOfManyMissingEdgesAndAlertsAreNotStored(t *testing.T) {
+	other := portRule
+	other.Name = "Other"
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule, other}})
+	rates, flood, outage := map[string]float64{}, epochData{edges: map[string]map[string]float64{}}, newEdgeEpoch(0)
+	for port := range 900 {
+		rates[fmt.Sprint(port)] = 1
+	}
+	for index := range 250 {
+		name := fmt.Sprint("edge-", index)
+		flood.edges[name], outage.missing = rates, append(outage.missing, name)
+	}
+	testkit.RequireNoError(t, errors.Join(c.step(flood), c.step(outage)))
+	if byteCount := len(c.Records.Parts["rule/Flood"]); len(c.listFiring()) != 1800 || byteCount > 1<<20 {
+		t.Errorf("%d alerts fire, and one rule has %d bytes, expected 1800 and at most 1 MiB", len(c.listFiring()), byteCount)
 	}
 }

@@ -62,6 +62,8 @@ type source interface {
 	readEvidence(ctx context.Context, alerts []Alert) (map[string]*evidence.Evidence, error)
 	// findLabelEpoch returns the first epoch from which the rule's labels have had their present values, or 0.
 	findLabelEpoch() traffic.Epoch
+	// hasRelabeledEdges reports whether the labels of an edge that group now has may have changed since epoch.
+	hasRelabeledEdges(group string, epoch traffic.Epoch) bool
 	// mayContainEdges reports whether the scope may have had one of the edges of shard in epoch. No edges stand for all of them.
 	mayContainEdges(shard int, edges []uint32, epoch traffic.Epoch) bool
 	// hasEdgesOnlyOutside reports whether the scope, under the present labels, had edges in epoch, and none on one of shards.

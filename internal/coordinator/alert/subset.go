@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"iter"
+	"maps"
 	"strings"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -57,20 +59,69 @@ func (q ruleQuerier) findLabelEpoch() (epoch traffic.Epoch) {
 	return epoch
 }
 
-func (q ruleQuerier) hasEdgesOnlyOutside(shards ShardRevisions, epoch traffic.Epoch) (hasEdges bool) {
-	current, request := q.manager.Cluster.ReadCatalog(), q.rule.newRequest(nil)
-	selector := aggregate.NewSelector(request.Subset())
-	current.VisitLabels(selector.SetLabels)
-	isInScope := func(edge traffic.Edge) bool { return q.rule.containsEdge(edge) && selector.SelectsEdge(&edge) }
-	for _, shard := range current.ShardNumbers() {
-		if current.Shard(shard).Layer.Name == q.rule.Layer && slices.ContainsFunc(current.ListEdges(shard, epoch), isInScope) {
-			if _, isListed := shards[shard]; isListed {
-				return false
-			}
-			hasEdges = true
+// catalogVersions has the version of the catalog at the first Step in each of the last epochs.
+type catalogVersions map[traffic.Epoch]uint64
+
+func (v catalogVersions) recordVersion(version uint64, now time.Time) {
+	if epoch := traffic.EpochAt(now); v[epoch] == 0 {
+		v[epoch] = version
+		maps.DeleteFunc(v, func(other traffic.Epoch, _ uint64) bool { return other < epoch-2*lateEpochCount })
+	}
+}
+
+// findVersionBefore returns a version that precedes every change since the start of epoch, or 0.
+func (v catalogVersions) findVersionBefore(epoch traffic.Epoch) (version uint64) {
+	for other, otherVersion := range v {
+		if other < epoch {
+			version = max(version, otherVersion)
 		}
 	}
+	return version
+}
+
+func (q ruleQuerier) hasRelabeledEdges(group string, epoch traffic.Epoch) bool {
+	current, version := q.manager.Cluster.ReadCatalog(), q.manager.catalogVersions.findVersionBefore(epoch)
+	isRelabeled := map[catalog.LabelTarget]bool{}
+	for _, target := range current.ListRelabeledTargets(version) {
+		if target.Edge != "" {
+			target = catalog.LabelTarget{Edge: target.Edge}
+		}
+		isRelabeled[target] = true
+	}
+	for _, edge := range q.rule.selectGroup(group).scanEdges(current, epoch) {
+		if isRelabeled[catalog.LabelTarget{Edge: edge.Name}] || isRelabeled[catalog.LabelTarget{Region: edge.Region}] {
+			return true
+		}
+	}
+	return version == 0
+}
+
+func (q ruleQuerier) hasEdgesOnlyOutside(shards ShardRevisions, epoch traffic.Epoch) (hasEdges bool) {
+	for shard := range q.rule.scanEdges(q.manager.Cluster.ReadCatalog(), epoch) {
+		if _, isListed := shards[shard]; isListed {
+			return false
+		}
+		hasEdges = true
+	}
 	return hasEdges
+}
+
+// scanEdges yields the shard and the record of each edge that the scope had in epoch, under the present labels.
+func (r Rule) scanEdges(current *catalog.Catalog, epoch traffic.Epoch) iter.Seq2[int, traffic.Edge] {
+	return func(yield func(int, traffic.Edge) bool) {
+		selector := aggregate.NewSelector(new(r.newRequest(nil)).Subset())
+		current.VisitLabels(selector.SetLabels)
+		for _, shard := range current.ShardNumbers() {
+			if current.Shard(shard).Layer.Name != r.Layer {
+				continue
+			}
+			for _, edge := range current.ListEdges(shard, epoch) {
+				if r.containsEdge(edge) && selector.SelectsEdge(&edge) && !yield(shard, edge) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // copySubset gives pushed, which counts only for its coverage or its total, the subset of request.
