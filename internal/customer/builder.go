@@ -21,6 +21,10 @@ const (
 	// MaxPrefixCount limits the rows.
 	MaxPrefixCount = 5_000_000
 	MaxNameBytes   = 255
+	// MaxEncodedBytes limits what an edge downloads, which has the names of all earlier maps too.
+	MaxEncodedBytes = 512 << 20
+	// maxRowBytes is the longest encoding of a row.
+	maxRowBytes = 28
 	// maxPortRangeCount limits the ranges of several ports in one prefix, which are compared in pairs.
 	maxPortRangeCount = 1000
 )
@@ -143,6 +147,19 @@ func (b *Builder) addPrefixRow(prefix netip.Prefix, ports portRange, protocol ui
 		b.rangeRows[prefix] = append(earlier, key)
 	}
 	return b.storeRow(key, id)
+}
+
+// buildWithinLimit is Build, unless the result could exceed MaxEncodedBytes.
+func (b *Builder) buildWithinLimit() (*Map, error) {
+	nameBytes := len(b.names)
+	for _, name := range b.names {
+		nameBytes += len(name)
+	}
+	if limit := MaxEncodedBytes - 2 - maxRowBytes*len(b.rows); nameBytes > limit {
+		return nil, fmt.Errorf("the %d customer names of this map and of all earlier ones take %d bytes, and the limit beside %d rows is %d",
+			len(b.names), nameBytes, len(b.rows), limit)
+	}
+	return b.Build(), nil
 }
 
 // Build returns the Map. It is nil if there are no names and no prefixes.

@@ -3,6 +3,7 @@ package customer
 import (
 	"encoding/csv"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -120,5 +121,12 @@ func TestMapWithoutLineBreaksIsNotAnEmptyOne(t *testing.T) {
 		if _, err := ReadCSV(strings.NewReader(text), nil); err == nil || !strings.Contains(err.Error(), "line breaks") {
 			t.Errorf("%q gives the error %v, expected it to name the line breaks", text, err)
 		}
+	}
+}
+
+func TestMapThatNoEdgeWouldDownloadIsRefused(t *testing.T) {
+	previous := &Map{names: slices.Repeat([]string{strings.Repeat("x", MaxNameBytes)}, MaxEncodedBytes/(1+MaxNameBytes))}
+	if _, err := ReadCSV(strings.NewReader("192.0.2.0/24,acme"), previous); err == nil || !strings.Contains(err.Error(), "of all earlier ones") {
+		t.Errorf("the error is %v, expected a refusal for the size of the names", err)
 	}
 }

@@ -21,7 +21,7 @@ const (
 	// windowBytes is static, which also turns off gRPC's bandwidth probes and their egress.
 	windowBytes = 1 << 20
 	// MaxCustomerMapBytes limits a download.
-	MaxCustomerMapBytes = 512 << 20
+	MaxCustomerMapBytes = customer.MaxEncodedBytes
 )
 
 // NewConnection returns a connection to address that uses socket, and never dials another.

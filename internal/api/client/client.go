@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/contract"
@@ -155,7 +159,9 @@ func (c *Client) SetCustomers(ctx context.Context, csv []byte) (api.CustomerMap,
 	return change.CustomerMap, err
 }
 
-// ChangeCustomers replaces the customer map with the one in csv, which may be gzip-compressed.
+const gzipMagic = "\x1f\x8b"
+
+// ChangeCustomers replaces the customer map with the one in csv, which may be gzip-compressed. It compresses one that is too large to send.
 func (c *Client) ChangeCustomers(ctx context.Context, csv []byte, options api.CustomerMapOptions) (api.CustomerMapChange, error) {
 	path := fmt.Sprintf("/customers?dry_run=%t&confirm=%t", options.IsDryRun, options.IsConfirmed)
 	if len(options.IgnoredColumns) > 0 {
@@ -163,6 +169,15 @@ func (c *Client) ChangeCustomers(ctx context.Context, csv []byte, options api.Cu
 	}
 	if !options.Since.IsZero() {
 		path += "&since=" + options.Since.UTC().Format(time.RFC3339Nano)
+	}
+	if len(csv) > api.MaxCustomerMapBytes && !bytes.HasPrefix(csv, []byte(gzipMagic)) {
+		var compressed bytes.Buffer
+		writer := gzip.NewWriter(&compressed)
+		_, err := writer.Write(csv)
+		if err = errors.Join(err, writer.Close()); err != nil {
+			return api.CustomerMapChange{}, err
+		}
+		csv = compressed.Bytes()
 	}
 	return sendChange[api.CustomerMapChange](ctx, c, call{method: http.MethodPut, path: path, contentType: "text/csv", body: csv})
 }
