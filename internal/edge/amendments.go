@@ -69,6 +69,7 @@ func (e *edge) applyConfiguration(configuration *ingestpb.Configuration) {
 	if !e.confirmOwner(findHashSecret(configuration)) {
 		return
 	}
+	e.noteActivations(e.schemas.getConfiguration(), configuration)
 	e.schemas.replace(configuration)
 	e.mayHaveLostAmendments.Store(true)
 }

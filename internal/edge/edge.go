@@ -147,6 +147,8 @@ type edge struct {
 	edgeID atomic.Uint32
 	// mayHaveLostAmendments makes sendAmendments repeat them at once.
 	mayHaveLostAmendments atomic.Bool
+	// activationChanges is signaled when a configuration shows a further recovery.
+	activationChanges chan struct{}
 
 	// controllerMutex protects the inputs' controllers, which the uplink's goroutines give plans to.
 	controllerMutex sync.Mutex
@@ -196,15 +198,16 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // Read never fails.
 	e := &edge{
-		Config:      config,
-		lifecycle:   startLifecycle(config.OnReady),
-		inputs:      newDirectionInputs(input, config.EgressInput),
-		startEpoch:  traffic.EpochAt(config.Now()),
-		startUptime: config.ReadUptime().Elapsed,
-		clockState:  clockState{clockWrites: make(chan *verifiedClock, 1)},
-		planChanges: make(chan struct{}, 1),
-		losses:      map[traffic.Epoch]string{},
-		random:      mathrand.New(mathrand.NewChaCha8(seed)),
+		Config:            config,
+		lifecycle:         startLifecycle(config.OnReady),
+		inputs:            newDirectionInputs(input, config.EgressInput),
+		startEpoch:        traffic.EpochAt(config.Now()),
+		startUptime:       config.ReadUptime().Elapsed,
+		clockState:        clockState{clockWrites: make(chan *verifiedClock, 1)},
+		planChanges:       make(chan struct{}, 1),
+		activationChanges: make(chan struct{}, 1),
+		losses:            map[traffic.Epoch]string{},
+		random:            mathrand.New(mathrand.NewChaCha8(seed)),
 	}
 	defer e.readyTimer.Stop()
 	e.openDetectors()
