@@ -18,7 +18,9 @@ Each protocol had its own rules for the time before a discontinuity, and each ru
 
 `telemetry.Amendments.AmendSince` is the one result of a gap, a restart, a succession, lost samples, a death or a changed rate. Both protocols keep `telemetry.Gaps`. `Activity.MeasureSilenceAt` gives the silence that spans an epoch's end. An sFlow datagram continues its stream if its number advances, and its uptime has not outrun the stream's least delayed datagram.
 
-A stream that has yet to confirm a sealed epoch stores a `Checkpoint`, which the next run compares with its first datagram. Comparing with the periodically stored header would have amended up to 5 minutes after every crash. A restart keeps the discarded announcements, to compare them with their successors.
+A stream that has yet to confirm a sealed epoch stores a `Checkpoint`, which the next run compares with its first datagram. Comparing with the periodically stored header would have amended up to 5 minutes after every crash. The first version stored one for any silence at the boundary, and a case of `test/finds` showed that every crash then amended a slow agent's last epoch. A silence of up to 1.2 s now needs a checkpoint only at a stop (`TestCrashAmendsOnlyAnEpochThatEndedInSilence`).
+
+A restart keeps the discarded announcements, to compare them with their successors.
 
 ## Tests
 

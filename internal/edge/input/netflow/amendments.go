@@ -68,9 +68,9 @@ func (r *Receiver) amendGaps(e *exporter, unfinished traffic.Epoch) {
 }
 
 // updateCheckpoints records which domains of e have yet to confirm a finished epoch.
-func (r *Receiver) updateCheckpoints(e *exporter) {
+func (r *Receiver) updateCheckpoints(e *exporter, isStopping bool) {
 	for _, d := range e.domains {
-		if own := &d.sequence.chosen().counters[0]; !own.firstTime.IsZero() && d.mayHaveTraffic() && d.checkpoint.Update(own.next, own.latestTime, r.unfinishedEpoch) {
+		if own := &d.sequence.chosen().counters[0]; !own.firstTime.IsZero() && d.mayHaveTraffic() && d.checkpoint.Update(own.next, own.latestTime, r.unfinishedEpoch, isStopping) {
 			r.isStateChanged = true
 		}
 	}

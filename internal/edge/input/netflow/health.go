@@ -47,7 +47,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 			e.addDatagramLoss(state, measurement.Epoch, rate)
 		}
 		r.amendGaps(e, measurement.Epoch)
-		r.updateCheckpoints(e)
+		r.updateCheckpoints(e, false)
 		r.expireState(e, now)
 		r.expireAnnouncements(e, now)
 		e.expireFormerRates(measurement.Epoch.End())

@@ -170,7 +170,7 @@ func (r *Receiver) SaveStateWithin(timeout time.Duration) (err error) {
 func (r *Receiver) SaveState() error {
 	for _, e := range r.exporters {
 		r.amendGaps(e, r.unfinishedEpoch)
-		r.updateCheckpoints(e)
+		r.updateCheckpoints(e, true)
 	}
 	if r.runningWrite != nil {
 		_ = r.awaitWrite(nil) // The next write repeats it.

@@ -41,7 +41,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	if !r.IsVerbatim {
 		r.replacePredecessors(measurement.Epoch, now)
 	}
-	r.confirmExporters(measurement.Epoch, measurement.Epoch+1)
+	r.confirmExporters(measurement.Epoch, measurement.Epoch+1, false)
 	r.addDatagramLoss(loss, measurement.Epoch)
 	r.addSourceLoss(loss, measurement.Epoch.End())
 	r.addExclusionLoss(loss, measurement.Epoch.End())
@@ -66,7 +66,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 }
 
 // confirmExporters amends the gaps in the epochs before amendedEnd, and records which exporters have yet to confirm an epoch before unfinished.
-func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch) {
+func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch, isStopping bool) {
 	r.unfinishedEpoch = unfinished
 	var sampleCount uint64
 	for _, e := range r.exporters {
@@ -79,7 +79,7 @@ func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch) {
 	}
 	for _, e := range r.exporters {
 		e.gaps.Amend(amendments, r.config.SilenceTimeout, amendedEnd)
-		if e.sequence.isStarted && e.checkpoint.Update(e.sequence.highest+1, e.sequenceTime, unfinished) {
+		if e.sequence.isStarted && e.checkpoint.Update(e.sequence.highest+1, e.sequenceTime, unfinished, isStopping) {
 			r.isEvidenceChanged = true
 		}
 	}

@@ -286,3 +286,18 @@ func TestOutageBeforeARestartHasNoBoundInItsOwnEpoch(t *testing.T) {
 	replayEpochs(receiver, 3, buildSeries(1000, 0, 12, 0.125, testSample), buildSeries(1, 18, 31, 0.125, testSample))
 	assertAmendments(t, receiver, 1, 2)
 }
+
+// The edge crashes in epoch 2, and its next run begins with a datagram that does not follow the last one of epoch 1.
+func TestCrashAmendsOnlyAnEpochThatEndedInSilence(t *testing.T) {
+	for interval, expectedEnd := range map[float64]traffic.Epoch{0.5: 1, 10: 2} {
+		config := Config{DataDirectory: t.TempDir()}
+		receiver := newTestReceiver(config)
+		replayEpochs(receiver, 2, buildSeries(1, 5, 20, interval, testSample))
+		testkit.RequireNoError(t, receiver.SaveStateWithin(time.Hour))
+		restarted := newTestReceiver(config)
+		restarted.loadExporters()
+		_, err := measureEpoch(restarted, 2, 1, buildDatagram(50, testSample))
+		testkit.RequireNoError(t, err)
+		assertAmendments(t, restarted, 1, expectedEnd)
+	}
+}

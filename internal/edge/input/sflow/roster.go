@@ -188,7 +188,7 @@ type rosterWrite struct {
 
 // SaveState stores the exporters if they have changed. After an error, the next call tries again.
 func (r *Receiver) SaveState() error {
-	r.confirmExporters(r.unfinishedEpoch, r.unfinishedEpoch)
+	r.confirmExporters(r.unfinishedEpoch, r.unfinishedEpoch, true)
 	if r.runningWrite != nil {
 		_ = r.finishWrite(<-r.runningWrite) // The next write repeats it.
 	}

@@ -46,9 +46,11 @@ type Checkpoint struct {
 }
 
 // Update takes the stream's latest datagram and the first epoch that is not finished. It reports whether c has changed.
-func (c *Checkpoint) Update(next uint32, arrival time.Time, unfinished traffic.Epoch) (isChanged bool) {
+// Unless the edge stops, a datagram from the epoch's last second confirms it: its successor is usually about to
+// arrive, so a checkpoint would cost a write in each epoch, and an amendment after each crash.
+func (c *Checkpoint) Update(next uint32, arrival time.Time, unfinished traffic.Epoch, isStopping bool) (isChanged bool) {
 	var updated Checkpoint
-	if arrival.Before(unfinished.Start()) {
+	if silence := unfinished.Start().Sub(arrival); silence > SequenceTimeout || silence > 0 && isStopping {
 		updated = Checkpoint{next, arrival}
 	}
 	isChanged, *c = *c != updated, updated
