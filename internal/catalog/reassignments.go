@@ -58,6 +58,15 @@ func (m CustomerMap) findReassignment(digest uint64) (_ Reassignment, exists boo
 	return m.Reassignments[index], true
 }
 
+// DecodeReassignment returns the customers that have lost and gained packets from the map with digest to m, if m states them.
+func (m CustomerMap) DecodeReassignment(digest uint64) (losingIDs, gainingIDs *roaring.Bitmap, exists bool) {
+	r, exists := m.findReassignment(digest)
+	if !exists {
+		return nil, nil, false
+	}
+	return decodeIDs(r.LosingIDs), decodeIDs(r.GainingIDs), true
+}
+
 // scanPredecessors visits the schema at index and those before it, while they start at or after firstEpoch
 // and each states its reassignment from the previous one. It yields each with the reassignment from its map to that at index.
 func (c *Catalog) scanPredecessors(index int, firstEpoch traffic.Epoch) iter.Seq2[CustomerMap, Reassignment] {

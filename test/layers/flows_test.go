@@ -251,6 +251,44 @@ func TestRuleOnFlowsComparesTheMean(t *testing.T) {
 	})
 }
 
+// The router's prefix passes from acme to bolt. Its burst of the last epoch before that is exported afterwards.
+func TestBillOfFlowsBoundsTheWireTimeAcrossAChangeOfTheMap(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		setOwner := func(name string) traffic.Epoch {
+			csv := "prefix,customer\n10.1.0.0/24,acme\n10.2.0.0/24,bolt\n10.3.0.0/24,cask\n192.0.2.0/24," + name + "\n"
+			result, err := f.Admin().ChangeCustomers(t.Context(), []byte(csv), api.CustomerMapOptions{IsConfirmed: true})
+			testkit.RequireNoError(t, err)
+			return result.FirstEpoch
+		}
+		setOwner("acme")
+		secret, err := f.Admin().CreateToken(t.Context(), api.NewToken{Name: "portal", Role: api.RoleRead, Customer: "acme"})
+		testkit.RequireNoError(t, err)
+		start := time.Now().Truncate(time.Minute).Add(3 * time.Minute)
+		time.Sleep(time.Until(start.Add(2 * time.Minute)))
+		changeEpoch, end := setOwner("bolt"), start.Add(6*time.Minute)
+		f.setWirePackets(func(epoch traffic.Epoch) uint64 {
+			if epoch == changeEpoch-1 {
+				return 5_000_000
+			}
+			return 10_000
+		})
+		time.Sleep(time.Until(end.Add(2 * time.Minute)))
+		parameters := url.Values{"layer": {"flows"}, "start": {start.Format(time.RFC3339)}, "end": {end.Format(time.RFC3339)}}
+		answer, err := f.Admin().ExportCounts(t.Context(), parameters)
+		testkit.RequireNoError(t, err)
+		expected := map[string]float64{"acme": 4_990_000 + 10_000*float64(changeEpoch-traffic.EpochAt(start)), "bolt": 10_000 * float64(traffic.EpochAt(end)-changeEpoch)}
+		for _, row := range answer.Results {
+			if answer.Partial || answer.TimeBasis != "wire" || row.Lower > expected[row.Key] || row.Upper < expected[row.Key] || row.Key == "cask" && row.Upper > 10_000 {
+				t.Errorf("the bill has %+v by %s time, and partial is %t; expected complete and useful bounds of %g packets", row, answer.TimeBasis, answer.Partial, expected[row.Key])
+			}
+		}
+		// A wire-time bound would reveal the traffic of bolt to acme.
+		if answer, err = f.Shards[0][0].NewClient(secret).ExportCounts(t.Context(), parameters); err != nil || answer.TimeBasis != "export" {
+			t.Errorf("the customer's own bill is %+v, %v; expected one by export time", answer, err)
+		}
+	})
+}
+
 func TestDroppedCustomerExportsItsFlows(t *testing.T) {
 	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
 		_, err := f.Admin().SetCustomers(t.Context(), []byte("prefix,customer\n198.51.100.0/24,acme\n192.0.2.0/24,bolt\n"))

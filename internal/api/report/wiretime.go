@@ -13,6 +13,7 @@ import (
 // boundWireTime gives answer, a count of flows by request.Keys, the bounds of the packets that were on the wire in its period.
 // For a period from A to B and a delay D, the exports from A+D to B are a lower bound, and those from A to B+D an upper one.
 // Each bound is from one interval, so the confidence stays. The answer is partial until B+D has been counted.
+// It keeps its bounds by export time if a change of the customer map leaves none by wire time.
 func boundWireTime(ctx context.Context, backend api.Backend, request query.Request, answer *query.Answer) error {
 	delay := (answer.MaxDelay() + traffic.EpochDuration - 1).Truncate(traffic.EpochDuration)
 	request.Epoch, request.IncludesRows, request.OmitMissing = nil, false, true
@@ -27,6 +28,11 @@ func boundWireTime(ctx context.Context, backend api.Backend, request query.Reque
 	keys := request.Keys
 	outer, err := countRange(answer.Start, answer.End.Add(delay), keys)
 	if err != nil {
+		return err
+	}
+	request.IncludesRows = true // This lifts the limit of keys.
+	reassigned, isBounded, err := boundReassigned(outer, delay, countRange)
+	if request.IncludesRows = false; !isBounded {
 		return err
 	}
 	// History widens a range to the periods that it stores, so the inner one starts where it has widened the first D to.
@@ -44,9 +50,9 @@ func boundWireTime(ctx context.Context, backend api.Backend, request query.Reque
 	for index := range answer.Results {
 		result := &answer.Results[index]
 		if result.Lower = 0; hasInner {
-			result.Lower = min(inner.Results[index].Lower, result.Estimate)
+			result.Lower = min(max(inner.Results[index].Lower-reassigned.gained[result.Key], 0), result.Estimate)
 		}
-		result.Upper = max(outer.Results[index].Upper, result.Estimate)
+		result.Upper = max(outer.Results[index].Upper+reassigned.lost[result.Key], result.Estimate)
 		if target := answer.Target; result.MeetsTarget && target != nil {
 			result.MeetsTarget = max(result.Upper-result.Estimate, result.Estimate-result.Lower) <= target.RelativeError*max(result.Estimate, target.Floor)
 		}

@@ -187,6 +187,8 @@ type Answer struct {
 	Regions []RegionAnswer `json:"regions,omitempty"`
 	// Rows has the estimate and the interval parameters of each of Results, if Request.IncludesRows is set.
 	Rows []aggregate.Row `json:"-"`
+	// ListMapChanges is nil unless the answer counts flows by customer under several maps. They ascend.
+	ListMapChanges func() []MapChange `json:"-"`
 	// CutOff is the sum of ShardReply.CutOff.
 	CutOff float64 `json:"-"`
 	// IsCut is set if the answer is from the cut table of one edge. Result.Uncounted then includes what that omits.

@@ -213,6 +213,9 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 		return nil, err
 	}
 	markUnknownCustomers(answer, unknownIDs, engine.Customers)
+	if customers := engine.Customers; len(engine.Catalog.CustomerMaps) > 1 && findMaxDelay(state.Catalog, request.Layer) > 0 {
+		answer.ListMapChanges = func() []query.MapChange { return listMapChanges(schemas, customers) }
+	}
 	r.markDroppedRows(answer, request, schemas, engine.Customers)
 	r.markDroppedOffsets(answer, request, schemas)
 	if err := r.checkBuilds(ctx, answer.Databases); err != nil {
