@@ -41,6 +41,8 @@ type SampleCoverage struct {
 	UnmappedCustomers   []string      `json:"unmapped_customers,omitempty"`
 	Uncovered           query.Periods `json:"uncovered,omitempty"`
 	Gaps                []SampleGap   `json:"gaps"`
+	// Unobserved has the times in which an edge's rows are null in some fields. Its weights are whole, so it does not set Partial.
+	Unobserved []SampleGap `json:"unobserved,omitempty"`
 }
 
 // SampleGap is a time in which an edge is missing from an export, or degraded in it.
@@ -49,6 +51,8 @@ type SampleGap struct {
 	Start  time.Time      `json:"start"`
 	End    time.Time      `json:"end"`
 	Reason traffic.Reason `json:"reason"`
+	// Fields is set in SampleCoverage.Unobserved.
+	Fields []string `json:"fields,omitempty"`
 }
 
 // JSONLinesContentType is that of a reply with one JSON value on each line.

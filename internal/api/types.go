@@ -236,6 +236,8 @@ type NewEdge struct {
 	Shard *int `json:"shard,omitempty"`
 	// Labels are set by client.Enroll, in a call of their own.
 	Labels traffic.Labels `json:"-"`
+	// RemovedLabels names those that client.Enroll removes from the edge, unless Labels has them.
+	RemovedLabels []string `json:"-"`
 	// TokenHash is pki.HashToken of the edge's token.
 	TokenHash []byte `json:"token_hash"`
 }

@@ -13,6 +13,8 @@ The tester of the command line and the page found these in Chromium. Each test i
 | clients-12 | A link's figures changed without a banner. | Only a pull had one. | Sample rows and labels have one too. | The same |
 | clients-14 | Several faults of the customer's page. | | It has a current rate, keeps its controls in the URL, marks noise, states the steps of a percentile, and ends with its token. | `TestCustomerPageKeepsItsSelectionAndEndsWithItsToken` |
 | clients-15 | A token in curly quotes read as an outage. A filter with a space could not be removed. | `fetch` throws the same error for such a header as for a dead server. The toolbar is not drawn if the choices fail. | The token is refused before it is sent. Lists lose their spaces, and the refusal has a link that removes the filters. | `TestTokenInCurlyQuotesIsRefused`, `TestFilterListsMayHaveSpacesAndARefusedFilterCanBeRemoved` |
+| clients-16, in part | On egress, where only ingress is counted, healthy regions were "missing". | The Overview did not read the reasons. | It says that no edge counts the direction. The usual ranges of a cluster's first 20 minutes are unchanged. | `TestOverviewOfAnUncountedDirectionListsNoOutage` |
+| K48 | Without an enrolled edge, no past range could be chosen. | The controls were drawn only once the newest epoch was known. | The browser's clock then gives the epoch. | `TestPageWithoutAnEnrolledEdgeShowsAPastRange` |
 | clients-17, 18 | Smaller faults of layout and controls. | | Each as it was reported. | `TestPhoneShowsTheCoverageOfRegions`, `TestCauseOfAnOutageStaysOpen`, `TestChangesRollUpPrefixesAndSearchNamesTheLongest` |
 
 **Cost.** An open customer's page sends one count of the newest epoch every 5 s.

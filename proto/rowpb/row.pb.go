@@ -1142,8 +1142,10 @@ type ExportPage struct {
 	Gaps      []*Gap                 `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The key is the edge ID << 32 | the interface's value.
 	InterfaceNames map[uint64]string `protobuf:"bytes,4,rep,name=interface_names,json=interfaceNames,proto3" json:"interface_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The times in which an edge's rows lack fields. Their values are none.
+	Unobserved    []*Gap `protobuf:"bytes,5,rep,name=unobserved,proto3" json:"unobserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportPage) Reset() {
@@ -1204,6 +1206,13 @@ func (x *ExportPage) GetInterfaceNames() map[uint64]string {
 	return nil
 }
 
+func (x *ExportPage) GetUnobserved() []*Gap {
+	if x != nil {
+		return x.Unobserved
+	}
+	return nil
+}
+
 type ExportBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Minute int64                  `protobuf:"varint,1,opt,name=minute,proto3" json:"minute,omitempty"`
@@ -1259,11 +1268,13 @@ func (x *ExportBatch) GetRows() []byte {
 
 // Gap is the epochs from first_epoch up to end_epoch in which an edge is missing or degraded.
 type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edge          uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	FirstEpoch    int64                  `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
-	EndEpoch      int64                  `protobuf:"varint,3,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Edge       uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	FirstEpoch int64                  `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	EndEpoch   int64                  `protobuf:"varint,3,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
+	Reason     string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// A bit for the ID of each field, in ExportPage.unobserved.
+	Fields        uint64 `protobuf:"varint,5,opt,name=fields,proto3" json:"fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1335,13 @@ func (x *Gap) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Gap) GetFields() uint64 {
+	if x != nil {
+		return x.Fields
+	}
+	return 0
 }
 
 var File_rowpb_row_proto protoreflect.FileDescriptor
@@ -1425,26 +1443,30 @@ const file_rowpb_row_proto_rawDesc = "" +
 	"\vfirst_edges\x18\x01 \x03(\rR\n" +
 	"firstEdges\x12\x1d\n" +
 	"\n" +
-	"last_edges\x18\x02 \x03(\rR\tlastEdges\"\xad\x02\n" +
+	"last_edges\x18\x02 \x03(\rR\tlastEdges\"\xe4\x02\n" +
 	"\n" +
 	"ExportPage\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x01 \x01(\x03R\tlastEpoch\x127\n" +
 	"\abatches\x18\x02 \x03(\v2\x1d.sketchmon.row.v1.ExportBatchR\abatches\x12)\n" +
 	"\x04gaps\x18\x03 \x03(\v2\x15.sketchmon.row.v1.GapR\x04gaps\x12Y\n" +
-	"\x0finterface_names\x18\x04 \x03(\v20.sketchmon.row.v1.ExportPage.InterfaceNamesEntryR\x0einterfaceNames\x1aA\n" +
+	"\x0finterface_names\x18\x04 \x03(\v20.sketchmon.row.v1.ExportPage.InterfaceNamesEntryR\x0einterfaceNames\x125\n" +
+	"\n" +
+	"unobserved\x18\x05 \x03(\v2\x15.sketchmon.row.v1.GapR\n" +
+	"unobserved\x1aA\n" +
 	"\x13InterfaceNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
 	"\vExportBatch\x12\x16\n" +
 	"\x06minute\x18\x01 \x01(\x03R\x06minute\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\fR\x04rows\"o\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\"\x87\x01\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
 	"firstEpoch\x12\x1b\n" +
 	"\tend_epoch\x18\x03 \x01(\x03R\bendEpoch\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reasonB,Z*github.com/rivermark/sketchmon/proto/rowpbb\x06proto3"
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06fields\x18\x05 \x01(\x04R\x06fieldsB,Z*github.com/rivermark/sketchmon/proto/rowpbb\x06proto3"
 
 var (
 	file_rowpb_row_proto_rawDescOnce sync.Once
@@ -1501,11 +1523,12 @@ var file_rowpb_row_proto_depIdxs = []int32{
 	17, // 14: sketchmon.row.v1.ExportPage.batches:type_name -> sketchmon.row.v1.ExportBatch
 	18, // 15: sketchmon.row.v1.ExportPage.gaps:type_name -> sketchmon.row.v1.Gap
 	21, // 16: sketchmon.row.v1.ExportPage.interface_names:type_name -> sketchmon.row.v1.ExportPage.InterfaceNamesEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 17: sketchmon.row.v1.ExportPage.unobserved:type_name -> sketchmon.row.v1.Gap
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rowpb_row_proto_init() }

@@ -401,6 +401,43 @@ func TestPulledSeriesTotalHasOnlySelectedInterfaces(t *testing.T) {
 	})
 }
 
+func TestTotalsHaveTheGapsOfEachEnrollmentOfAName(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := &fleet{Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 1}), t: t}
+		for index := range 2 {
+			host := f.NewHost("fra-1")
+			testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "fra"}))
+			time.Sleep(time.Duration(index+2) * traffic.EpochDuration)
+			host.Start()
+			if time.Sleep(2 * time.Minute); index == 0 {
+				testkit.RequireNoError(t, f.Admin().RemoveEdges(t.Context(), []string{"fra-1"}))
+				time.Sleep(time.Minute)
+				host.Stop()
+			}
+		}
+		actual := must(f.Admin().QueryParameters(t.Context(), must(url.ParseQuery("dimension=edge&start=10m")))).Coverage
+		expected := must(f.Admin().QueryParameters(t.Context(), must(url.ParseQuery("dimension=dst_port&start=10m")))).Coverage
+		if len(expected.Missing) != 2 || !slices.Equal(actual.Missing, expected.Missing) || actual.CoveredEdgeEpochCount != expected.CoveredEdgeEpochCount {
+			t.Errorf("the totals have the coverage %+v, expected %+v with two gaps", actual, expected)
+		}
+	})
+}
+
+func TestRepeatedImportRemovesTheLabelOfAnEmptiedCell(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		admin, directory := testcluster.Start(t, testcluster.Options{MemberCount: 1}).Admin(), t.TempDir()
+		for _, provider := range []string{"lumen", ""} {
+			edges := must(client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", "edge,region,provider,role\nfra-1,fra,"+provider+",cache\nfra-2,fra,,\n")))
+			must(admin.Enroll(t.Context(), edges, directory))
+			if sets := must(admin.ListLabels(t.Context())); len(sets) != 1 || sets[0].Labels["provider"] != provider || sets[0].Labels["role"] != "cache" {
+				t.Errorf("the labels are %+v, expected only fra-1's role and the provider %q", sets, provider)
+			}
+		}
+	})
+}
+
 func TestEnrollmentCarriesLabelsOfEarlierEdge(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/sampleexport"
 	"github.com/rivermark/sketchmon/internal/stats/query"
@@ -147,6 +149,38 @@ func (w *world) exportFiles(directory string, parameters url.Values) *api.Sample
 	return coverage
 }
 
+func TestExportHasNoValueOfAnUnobservedField(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w, directory := startWorld(t, 0), t.TempDir()
+		h := w.NewHost("c")
+		h.Unobserved = traffic.FieldSet(0).With(traffic.SrcPort).With(traffic.DstAddr)
+		h.ListFlows = func(traffic.Epoch, traffic.Direction) []testcluster.Flow { return []testcluster.Flow{ipv6Flow} }
+		testkit.RequireNoError(t, h.Enroll(api.NewEdge{Region: "ams"}))
+		h.Start()
+		w.waitUntilEpoch(w.first + 9)
+		coverage := w.exportFiles(directory, w.formatMinute("region=ams"))
+		if gaps := coverage.Unobserved; coverage.Partial || len(gaps) != 2 || gaps[1].Edge != "c" || strings.Join(gaps[1].Fields, ",") != "src_port,dst_addr,interface" {
+			t.Errorf("the coverage is %+v, expected a complete one that names the fields of edge c", coverage)
+		}
+		type row struct {
+			Edge    string  `parquet:"edge"`
+			SrcPort *int64  `parquet:"src_port"`
+			DstAddr *string `parquet:"dst_addr"`
+			DstPort *int64  `parquet:"dst_port"`
+		}
+		rows, err := parquet.ReadFile[row](filepath.Join(directory, "samples.parquet"))
+		testkit.RequireNoError(t, err)
+		isUnobserved := func(r row) bool { return r.Edge == "c" }
+		isWrong := func(r row) bool {
+			return (r.SrcPort == nil) != isUnobserved(r) || (r.DstAddr == nil) != isUnobserved(r) || r.DstPort == nil
+		}
+		if !slices.ContainsFunc(rows, isUnobserved) || slices.ContainsFunc(rows, isWrong) {
+			t.Errorf("the rows are %+v, expected null in src_port and dst_addr exactly for edge c", rows)
+		}
+	})
+}
+
 func TestDuckDBReadsAnExport(t *testing.T) {
 	program := testkit.FindProgram(t, "duckdb")
 	testcluster.Run(t, func(t *testing.T) {
@@ -173,7 +207,8 @@ func TestDuckDBReadsAnExport(t *testing.T) {
 			fmt.Sprintf("%d|%d|6|%d", packetCount, byteCount, w.first.Start().Unix()))
 		expectRows("SELECT DISTINCT direction, region, edge, customer, src_prefix, dst_addr, dst_port FROM 'samples.parquet' WHERE src_port = 123 AND edge = 'b' ORDER BY dst_port",
 			"ingress|sin|b|NULL|2001:db8:1::/48|2001:db8:2::2|0\ningress|sin|b|"+customerName+"|10.0.0.0/24|192.0.2.0|443")
-		expectRows("SELECT count(*) FROM 'coverage.parquet'", "0")
+		expectRows("SELECT edge, date_diff('second', start_time, end_time), reason, has_rows, fields FROM 'coverage.parquet'",
+			"a|60|field_not_observed|true|interface\nb|60|field_not_observed|true|interface")
 
 		parameters := w.formatMinute("region=sin&dst_port=0")
 		parameters.Set("end", (w.first + 12).Start().UTC().Format(time.RFC3339))
@@ -182,7 +217,7 @@ func TestDuckDBReadsAnExport(t *testing.T) {
 		}
 		// The edge has sent the one whole epoch of its second minute at its stop.
 		expectRows("SELECT sum(weight) FROM 'samples.parquet'", fmt.Sprint(7*ipv6Flow.Packets))
-		expectRows("SELECT edge, epoch(start_time)::BIGINT, epoch(end_time)::BIGINT, reason, has_rows FROM 'coverage.parquet'",
+		expectRows("SELECT edge, epoch(start_time)::BIGINT, epoch(end_time)::BIGINT, reason, has_rows FROM 'coverage.parquet' WHERE fields IS NULL",
 			fmt.Sprintf("b|%d|%d|samples_not_retained|false", (w.first+7).Start().Unix(), (w.first+12).Start().Unix()))
 
 		w.exportFiles(directory, w.formatMinute("dst_port=22"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -54,8 +55,12 @@ func (c *Client) Enroll(ctx context.Context, edges []api.NewEdge, directory stri
 	}
 	var sets []api.LabelSet
 	for _, edge := range edges {
-		if len(edge.Labels) > 0 {
-			sets = append(sets, api.LabelSet{LabelTarget: catalog.LabelTarget{Edge: edge.Name}, Labels: edge.Labels})
+		labels := traffic.Labels{}
+		for _, name := range edge.RemovedLabels {
+			labels[name] = ""
+		}
+		if maps.Copy(labels, edge.Labels); len(labels) > 0 {
+			sets = append(sets, api.LabelSet{LabelTarget: catalog.LabelTarget{Edge: edge.Name}, Labels: labels})
 		}
 	}
 	if _, err := c.SetLabels(ctx, sets); err != nil {

@@ -121,6 +121,9 @@ func ReadFleetFile(path string, ignoredColumns ...string) ([]api.NewEdge, error)
 		if edge.Labels, err = readLabels(row); err != nil {
 			return err
 		}
+		for _, header := range row.ListEmptyFurther() {
+			edge.RemovedLabels = append(edge.RemovedLabels, convertToLabelName(header))
+		}
 		if line, isListed := lineByName[edge.Name]; isListed {
 			return fmt.Errorf("edge %q is already on line %d", edge.Name, line)
 		}

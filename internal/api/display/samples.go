@@ -1,6 +1,9 @@
 package display
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -22,7 +25,16 @@ func NewSampleExport(export SampleExport) *Document {
 	if coverage.Partial {
 		d.addLine("PARTIAL: %s lists what the rows lack.", export.CoverageFile)
 	} else {
-		d.addLine("They cover every edge in that time, so %s lists no edge.", export.CoverageFile)
+		d.addLine("They cover every edge in that time.")
+	}
+	unobserved := map[string]bool{}
+	for _, gap := range coverage.Unobserved {
+		for _, field := range gap.Fields {
+			unobserved[field] = true
+		}
+	}
+	if len(unobserved) > 0 {
+		d.addLine("Some edges do not observe %s. Their rows are null there, and %s lists them.", strings.Join(slices.Sorted(maps.Keys(unobserved)), ", "), export.CoverageFile)
 	}
 	d.addUncovered(coverage.Uncovered)
 	d.addRecord("file", "coverage_file", "row_count", "start", "end", "partial", "uncovered")

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -33,6 +35,8 @@ type coverageRow struct {
 	EndTime   time.Time `parquet:"end_time,timestamp(millisecond)"`
 	Reason    string    `parquet:"reason,dict"`
 	HasRows   bool      `parquet:"has_rows"`
+	// Fields is api.SampleGap.Fields, joined by commas.
+	Fields string `parquet:"fields,optional,dict"`
 }
 
 // WriteCoverage writes a file with a row for each part of the requested traffic that an export lacks, or may lack.
@@ -47,9 +51,10 @@ func WriteCoverage(output io.Writer, coverage *api.SampleCoverage) error {
 	if len(coverage.UnmappedCustomers) > 0 {
 		rows = append(rows, coverageRow{StartTime: coverage.Start, EndTime: coverage.End, Reason: "unmapped_customers", HasRows: true})
 	}
-	for _, gap := range coverage.Gaps {
+	for _, gap := range slices.Concat(coverage.Gaps, coverage.Unobserved) {
 		rows = append(rows, coverageRow{
-			Edge: gap.Edge, StartTime: gap.Start, EndTime: gap.End, Reason: string(gap.Reason), HasRows: gap.Reason.IsDegradation(),
+			Edge: gap.Edge, StartTime: gap.Start, EndTime: gap.End, Reason: string(gap.Reason),
+			HasRows: gap.Reason.IsDegradation() || gap.Fields != nil, Fields: strings.Join(gap.Fields, ","),
 		})
 	}
 	return parquet.Write(output, rows, parquet.Compression(&parquet.Zstd))

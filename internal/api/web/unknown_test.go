@@ -73,3 +73,23 @@ func TestLinkToAnExpiredEpochReadsBothMeasuresFromRows(t *testing.T) {
 	p.ExpectText(".banner", "from stored sample rows")
 	p.Expect(`performance.getEntriesByType("resource").some(({name}) => name.match(/count.*measure=bytes.*edge=fra-1.*at=1970/))`)
 }
+
+func TestOverviewOfAnUncountedDirectionListsNoOutage(t *testing.T) {
+	p := openPage(t, anonymous, "/?view=overview")
+	p.backend.SetCondition(apitest.Condition{NewestEpoch: 4, AreEdgesStopped: true, EditAnswer: func(answer *query.Answer) {
+		answer.Coverage.Missing = []query.Gap{{Edge: "fra-1", Reason: traffic.ReasonDirectionNotCounted}}
+	}})
+	p.ExpectText(".banner.neutral", "No edge counts ingress")
+	p.Expect(`!document.querySelector(".banner.bad")`)
+}
+
+func TestPageWithoutAnEnrolledEdgeShowsAPastRange(t *testing.T) {
+	t.Parallel()
+	backend := apitest.NewBackend(t)
+	// The newest epoch has no edge.
+	backend.SetCondition(apitest.Condition{NewestEpoch: 1000})
+	p := openBackend(t, backend, anonymous, "/?view=top")
+	p.ExpectText("#error", "This selection has no answer")
+	p.Do(chromedp.SendKeys(chromedp.CSS("input[name=start]"), "1970-01-01 00:00"), chromedp.SendKeys(chromedp.CSS("input[name=end]"), "00:01\r"))
+	p.ExpectText("td a", "192.0.2.0/24")
+}

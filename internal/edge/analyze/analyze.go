@@ -101,7 +101,7 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 	case options.IsNetFlow:
 		measurement, facts, err = options.measureNetFlow(contextReader{ctx, input}, request.Direction, filter.ListFields(dimension), createCounter())
 	default:
-		measurement, err = options.measureFrames(contextReader{ctx, input}, request.Direction, createCounter())
+		measurement, err = options.measureFrames(contextReader{ctx, input}, request.Direction, filter.ListFields(dimension), createCounter())
 	}
 	if err != nil {
 		return nil, err
@@ -175,8 +175,15 @@ func (c *counter) completeMeasurement(measurement meter.Measurement, direction t
 	return measurement
 }
 
-func (o Options) measureFrames(input io.Reader, direction traffic.Direction, c *counter) (meter.Measurement, error) {
+func (o Options) measureFrames(input io.Reader, direction traffic.Direction, fields traffic.FieldSet, c *counter) (meter.Measurement, error) {
 	drops, err := pcap.ReadFrames(input, func(frame *pcap.Frame) error {
+		if fields.Contains(traffic.Interface) {
+			// Linux's pseudo-interface "any" stands for all the others.
+			if frame.Interface == "" || frame.Interface == "any" {
+				return errors.New("the capture does not state the interface of each packet; only a pcapng file with named interfaces does")
+			}
+			c.recorder.SelectInterface(frame.Interface)
+		}
 		frame.Record(&c.recorder, pcap.Selector{Direction: direction, LocalPrefixes: o.LocalPrefixes})
 		return nil
 	})

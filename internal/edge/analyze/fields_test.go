@@ -13,6 +13,7 @@ import (
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
+	"github.com/gopacket/gopacket/pcapgo"
 
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
@@ -38,7 +39,7 @@ func drawFrame(random *rand.Rand) describedFrame {
 		[4]string{"::9", "::/48", "::", "none"})
 	texts := map[string]string{
 		"src_prefix": addresses[1], "dst_addr": addresses[2], "customer": addresses[3], "src_port": "none", "dst_port": "none", "tcp_flags": "none",
-		"ttl": "64", "interface": "none",
+		"ttl": "64", "interface": pick(random, "eth0", "eth1"),
 	}
 	protocols := map[layers.IPProtocol]string{6: "tcp", 17: "udp", 47: "gre", 253: "253"}
 	protocol := pick[layers.IPProtocol](random, 6, 6, 17, 47, 253)
@@ -74,16 +75,22 @@ func drawFrame(random *rand.Rand) describedFrame {
 
 func buildDescribedCapture(t *testing.T) (frames []describedFrame, capture []byte, options Options) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var contents [][]byte
-	for i := range 300 {
-		frames = append(frames, drawFrame(random))
-		contents = append(contents, frames[i].data)
+	var file bytes.Buffer
+	// A bytes.Buffer never fails.
+	writer, _ := pcapgo.NewNgWriterInterface(&file, pcapgo.NgInterface{Name: "eth0", LinkType: layers.LinkTypeEthernet}, pcapgo.NgWriterOptions{})
+	_, _ = writer.AddInterface(pcapgo.NgInterface{Name: "eth1", LinkType: layers.LinkTypeEthernet})
+	for range 300 {
+		frame := drawFrame(random)
+		frames = append(frames, frame)
+		index := slices.Index([]string{"eth0", "eth1"}, frame.texts["interface"])
+		_ = writer.WritePacket(gopacket.CaptureInfo{InterfaceIndex: index, CaptureLength: len(frame.data), Length: len(frame.data)}, frame.data)
 	}
+	_ = writer.Flush()
 	customers, err := customer.ReadCSV(strings.NewReader("10.0.0.0/8,c++ shop\n2001:db8::/32,v6\n"), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return frames, inputtest.BuildCapture(0, contents...), Options{Probability: 1, Customers: customers}
+	return frames, file.Bytes(), Options{Probability: 1, Customers: customers}
 }
 
 func countFrames(frames []describedFrame, names ...string) countsByKey {
@@ -124,6 +131,18 @@ func TestEveryDimensionIsExact(t *testing.T) {
 		}
 	}
 	checkExtensions(nil)
+}
+
+func TestInterfaceIsCountedOnlyIfTheCaptureNamesIt(t *testing.T) {
+	frames, capture, options := buildDescribedCapture(t)
+	request := query.Request{Dimension: traffic.TTL, Filters: map[traffic.Dimension]string{traffic.Interface: "eth1"}}
+	expected := countFrames(frames, "interface")["eth1"].Packets
+	if actual := run(t, capture, options, request).Results; len(actual) != 1 || actual[0].Estimate != float64(expected) {
+		t.Errorf("eth1 has %+v, expected %d packets", actual, expected)
+	}
+	if _, err := Run(t.Context(), bytes.NewReader(inputtest.BuildCapture(0, frames[0].data)), options, request); !strings.Contains(fmt.Sprint(err), "does not state the interface") {
+		t.Errorf("a classic file gives the error %v, expected a refusal of the field", err)
+	}
 }
 
 func TestFiltersCombine(t *testing.T) {

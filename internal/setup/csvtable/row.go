@@ -90,3 +90,13 @@ func (r *Row) Uint(column int, maximum uint64) (uint64, error) {
 	}
 	return uint64(value), nil
 }
+
+// ListEmptyFurther returns the headers of the further columns that ScanFurther skips.
+func (r *Row) ListEmptyFurther() (headers []string) {
+	for _, index := range r.furtherIndexes {
+		if index >= len(r.cells) || r.cells[index] == "" {
+			headers = append(headers, r.headers[index])
+		}
+	}
+	return headers
+}

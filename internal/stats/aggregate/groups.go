@@ -70,11 +70,12 @@ func ViewRegions(roster *Roster, scope Scope, groups []string, viewScope func(Sc
 
 // hasGaps reports whether all has each of some.
 func hasGaps(all, some []coverage.Gap) bool {
-	unmatched := indexGaps(some)
+	unmatched := make(map[coverage.Gap]bool, len(some))
+	for _, gap := range some {
+		unmatched[gap] = true
+	}
 	for index := 0; index < len(all) && len(unmatched) > 0; index++ {
-		if gap := &all[index]; unmatched[gap.Edge] == *gap {
-			delete(unmatched, gap.Edge)
-		}
+		delete(unmatched, all[index])
 	}
 	return len(unmatched) == 0
 }

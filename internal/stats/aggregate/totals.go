@@ -186,7 +186,7 @@ func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRan
 	var totals edgeTotals
 	for position, period := range append([]TotalsPeriod{{view, roster}}, periods...) {
 		view, edges := period.View, period.Roster.ListEdges(scope)
-		missing, degraded := indexGaps(view.Coverage.Missing), indexGaps(view.Coverage.Degraded)
+		missing, degraded := indexGaps(view.Coverage.Missing, view.Coverage.MissingIDs, edges), indexGaps(view.Coverage.Degraded, view.Coverage.DegradedIDs, edges)
 		for index := range edges {
 			edge := &edges[index]
 			if period.Roster.IsAmbiguous(scope, edge.ID) || position > 0 && !roster.IsAmbiguous(scope, edge.ID) {
@@ -197,12 +197,12 @@ func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRan
 				readCounts[edge.ID] += epochCount
 				tally.Covered.Add(uint32(edge.ID))
 			}
-			if gap, isMissing := missing[edge.Name]; isMissing && !view.Coverage.Covered.Contains(uint32(edge.ID)) {
+			if gap, isMissing := missing[edge.ID]; isMissing && !view.Coverage.Covered.Contains(uint32(edge.ID)) {
 				tally.Covered.Add(uint32(edge.ID)) // Prove then takes the gap as it is.
 				gap.EpochCount = max(gap.EpochCount, 1)
 				tally.Missing.Add(edge.ID, gap.LimitEpochs(epochCount))
 			}
-			if gap, isDegraded := degraded[edge.Name]; isDegraded {
+			if gap, isDegraded := degraded[edge.ID]; isDegraded {
 				tally.Degraded.Add(edge.ID, gap)
 			}
 			totals.readTotals(view.Table, edge.ID)
@@ -244,16 +244,25 @@ func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRan
 	return grouped
 }
 
-// indexGaps returns gaps by the edge's name. In a range, a name that was enrolled twice can have two, which are summed.
-func indexGaps(gaps []coverage.Gap) map[string]coverage.Gap {
+// indexGaps returns gaps by their ids. Without those, gaps are of one epoch, in which each of edges has its own name.
+func indexGaps(gaps []coverage.Gap, ids []traffic.EdgeID, edges []traffic.Edge) coverage.GapSet {
+	gapsByID := make(coverage.GapSet, len(gaps))
+	if len(ids) == len(gaps) {
+		for index, id := range ids {
+			gapsByID[id] = gaps[index]
+		}
+		return gapsByID
+	}
 	gapsByName := make(map[string]coverage.Gap, len(gaps))
 	for _, gap := range gaps {
-		if earlier, exists := gapsByName[gap.Edge]; exists {
-			gap.EpochCount, gap.Reasons = gap.EpochCount+earlier.EpochCount, ""
-		}
 		gapsByName[gap.Edge] = gap
 	}
-	return gapsByName
+	for index := range edges {
+		if gap, exists := gapsByName[edges[index].Name]; exists {
+			gapsByID[edges[index].ID] = gap
+		}
+	}
+	return gapsByID
 }
 
 // newGroupFinder returns FindGroup restricted to groups, unless that is nil. It reads the name of an interface, which takes a

@@ -196,6 +196,8 @@ type Counted struct {
 	// Covered holds the edges that are covered in all of their epochs. Every other edge of the roster is in Missing.
 	Covered           *roaring.Bitmap
 	Missing, Degraded []Gap
+	// MissingIDs and DegradedIDs follow those lists if Prove has made them for a range, in which a name can have several enrollments. A shard sends neither.
+	MissingIDs, DegradedIDs []traffic.EdgeID
 	// UnlistedMissing and UnlistedDegraded count what Abridge has removed from those lists.
 	UnlistedMissing, UnlistedDegraded []GapCount
 	// MissingCount is the length of Missing, also if that is omitted or abridged.
@@ -253,6 +255,8 @@ func (t *Tally) Prove(expected Expected, isRange bool) Counted {
 		counted.MissingEdgeEpochCount += gap.EpochCount
 		if counted.addGap(id, gap.EpochCount, load); !isRange {
 			gap.EpochCount, gap.Reasons = 0, ""
+		} else {
+			counted.MissingIDs = append(counted.MissingIDs, id)
 		}
 		counted.Missing = append(counted.Missing, gap)
 	}
@@ -277,7 +281,9 @@ func (t *Tally) Prove(expected Expected, isRange bool) Counted {
 		}
 	}
 	addSilentUpTo(math.MaxUint32)
-	t.completeCounted(&counted, expected, isRange)
+	if t.completeCounted(&counted, expected, isRange); isRange {
+		counted.DegradedIDs = slices.Sorted(maps.Keys(t.Degraded))
+	}
 	return counted
 }
 

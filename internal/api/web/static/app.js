@@ -15,7 +15,7 @@ import * as overviewView from "./overview.js";
 import { patchChildren } from "./patch.js";
 import { buildUrl, FIRST_PAGE, navigate, readRoute, saveScrollPosition } from "./route.js";
 import { attachSearch } from "./search.js";
-import { findSpan, isDuration, parseDuration, toTimestamp } from "./time.js";
+import { findSpan, isDuration, parseDuration, readClockEpoch, toTimestamp } from "./time.js";
 import * as topView from "./top.js";
 
 const MIN_UPDATE_INTERVAL_MS = 500;
@@ -142,6 +142,14 @@ function checkDurations({ window, baseline }) {
   }
 }
 
+/** Returns the newest epoch if the status has none. An outage fails with its cause. A cluster without an edge still has its past. */
+async function findNewestEpoch() {
+  const fleet = await fetchJson("/fleet", { epochs: 1 }).catch((error) =>
+    isOutage(error) ? Promise.reject(error) : undefined,
+  );
+  return fleet?.epoch ?? readClockEpoch();
+}
+
 /** Reads the status first, so that every part of the view is of one epoch. */
 async function loadView() {
   const loadNumber = ++loadCount;
@@ -157,8 +165,7 @@ async function loadView() {
     status = await fetchJson("/status");
     knownStatus = status;
     checkDurations(route);
-    // If the status has no newest epoch, a query's error gives the reason.
-    const epoch = route.epoch ?? status.latest?.epoch ?? (await fetchJson("/fleet", { epochs: 1 })).epoch;
+    const epoch = route.epoch ?? status.latest?.epoch ?? (await findNewestEpoch());
     const alerts = loadAlerts();
     context = { route, status, alerts, choices: await loadChoices(route, status), epoch: Number(epoch) || 0 };
     if (loadNumber !== loadCount) return;

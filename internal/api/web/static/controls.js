@@ -23,6 +23,7 @@ import {
   parseDuration,
   parseEndTime,
   parseTime,
+  readClockEpoch,
   TIME_PATTERN,
   toTimestamp,
 } from "./time.js";
@@ -188,7 +189,7 @@ export function createTimeForm({ route, epoch, status }, hasRange = true) {
     createElement("button", {}, "Go"),
   );
   // An update keeps the form and its handler, so the newest time is in an attribute.
-  form.dataset.now = String(findSpan({}, status.latest?.epoch ?? epoch).end);
+  form.dataset.now = String(findSpan({}, status.latest?.epoch ?? readClockEpoch()).end);
   form.oninput = form.onreset = () => {
     for (const input of [startInput, endInput]) input.setCustomValidity("");
   };

@@ -9,7 +9,7 @@ import {
   loadShownAlerts,
   RULE_COLUMN,
 } from "./alerts.js";
-import { createCoverageCard, createTotalCard } from "./answer.js";
+import { countScope, createCoverageCard, createTotalCard, isUnknown } from "./answer.js";
 import { fetchJson } from "./api.js";
 import { listRegions } from "./choices.js";
 import { createDirectionChoices, createMeasureChoices, createTimeForm } from "./controls.js";
@@ -186,6 +186,13 @@ async function loadBreakdown(context, dimension) {
   return context.status.sketch !== "count" && loadStackedSeries({ ...context, route, choices }, `By ${dimension}`, top);
 }
 
+/** Reports whether every missing edge has reported without the page's direction. @param {Context} context */
+async function isDirectionUncounted(context) {
+  const { coverage } = await countScope(context, { layer: context.route.layer, direction: context.route.direction });
+  const gaps = [...(coverage.missing ?? []), ...(coverage.unlisted_missing ?? [])];
+  return gaps.length > 0 && gaps.every(({ reason }) => reason === "direction_not_counted");
+}
+
 /** @type {View["loadContent"]} */
 export async function loadContent(context) {
   const { route, status } = context;
@@ -213,6 +220,10 @@ export async function loadContent(context) {
     ),
   ]);
   const [alerts, missing, ...unusual] = findings;
+  if (isUnknown(totals[0]) && (await isDirectionUncounted(context))) {
+    const advice = createParagraph("The edges report, but count only the other direction.");
+    return [createBanner("neutral", `No edge counts ${totals[0].direction}`, advice), alerts.panel];
+  }
   if (totals[0].partial && !missing.summary) missing.summary = "The epoch is partial";
   return [
     createSummaryBanner(findings),

@@ -26,6 +26,11 @@ export function parseDuration(text = "") {
   return Math.max(Math.ceil(seconds / EPOCH_SECONDS), 1) * EPOCH_SECONDS;
 }
 
+/** Returns the last epoch that has ended by the browser's clock. */
+export function readClockEpoch() {
+  return Math.floor(Date.now() / 1000 / EPOCH_SECONDS) - 1;
+}
+
 /** The last second of the year 9999. */
 const MAX_SECONDS = 253_402_300_799;
 

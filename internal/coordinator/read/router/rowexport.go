@@ -58,7 +58,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	if request.HasSubset() {
 		shardRequest.Subset = new(request.Subset())
 	}
-	var gaps []*rowpb.Gap
+	var gaps, unobserved []*rowpb.Gap
 	hasEdges := false
 	for _, number := range state.Catalog.ListLayerShards(request.Layer) {
 		edges := r.epochs.LoadRangeRoster(state.Catalog, number, exported).ListEdges(r.bindSelector(state, &shardRequest).Scope)
@@ -75,6 +75,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 			if err != nil {
 				return nil, fmt.Errorf("export the sample rows of shard %d from epoch %d: %w", number, first, err)
 			}
+			unobserved = append(unobserved, page.GetUnobserved()...)
 			gaps, first = append(gaps, page.GetGaps()...), max(traffic.Epoch(page.GetLastEpoch()), first)+1
 		}
 	}
@@ -85,7 +86,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 	isUnconfirmed, unmapped := answer.Coverage.IsRosterUnconfirmed || answer.MayLackJoins || request.AreLabelsUnconfirmed, answer.Coverage.UnmappedCustomers
 	return &api.SampleCoverage{
 		Timing: answer.Timing, Start: answer.Start, End: answer.End, Uncovered: answer.Uncovered, IsRosterUnconfirmed: isUnconfirmed, UnmappedCustomers: unmapped,
-		Partial: len(gaps) > 0 || isUnconfirmed || len(unmapped) > 0 || answer.Uncovered.HasExpired(), Gaps: r.joinGaps(gaps),
+		Partial: len(gaps) > 0 || isUnconfirmed || len(unmapped) > 0 || answer.Uncovered.HasExpired(), Gaps: r.joinGaps(gaps), Unobserved: r.joinGaps(unobserved),
 	}, nil
 }
 
@@ -126,7 +127,7 @@ func (r *Router) writeExportPage(page *rowpb.ExportPage, number int, customers t
 	return nil
 }
 
-// joinGaps names the edges of gaps, and joins the adjacent gaps of one edge and reason.
+// joinGaps names the edges of gaps, and joins the adjacent gaps of one edge, reason and set of fields.
 func (r *Router) joinGaps(gaps []*rowpb.Gap) (joined []api.SampleGap) {
 	slices.SortFunc(gaps, func(a, b *rowpb.Gap) int {
 		return cmp.Or(cmp.Compare(a.GetEdge(), b.GetEdge()), cmp.Compare(a.GetFirstEpoch(), b.GetFirstEpoch()))
@@ -134,7 +135,8 @@ func (r *Router) joinGaps(gaps []*rowpb.Gap) (joined []api.SampleGap) {
 	current := r.store.State().Catalog
 	for index, gap := range gaps {
 		end := traffic.Epoch(gap.GetEndEpoch()).Start()
-		if previous := gaps[max(index-1, 0)]; previous.GetEdge() == gap.GetEdge() && previous.GetReason() == gap.GetReason() && previous.GetEndEpoch() == gap.GetFirstEpoch() {
+		if previous := gaps[max(index-1, 0)]; previous.GetEdge() == gap.GetEdge() && previous.GetReason() == gap.GetReason() &&
+			previous.GetFields() == gap.GetFields() && previous.GetEndEpoch() == gap.GetFirstEpoch() {
 			joined[len(joined)-1].End = end
 			continue
 		}
@@ -142,7 +144,13 @@ func (r *Router) joinGaps(gaps []*rowpb.Gap) (joined []api.SampleGap) {
 		if edge := current.Edge(traffic.EdgeID(gap.GetEdge())); edge != nil {
 			name = edge.Name
 		}
-		joined = append(joined, api.SampleGap{Edge: name, Start: traffic.Epoch(gap.GetFirstEpoch()).Start(), End: end, Reason: traffic.Reason(gap.GetReason())})
+		var fields []string
+		for _, stored := range samplerow.StoredFields {
+			if traffic.FieldSet(gap.GetFields()).Contains(stored.Field.ID) {
+				fields = append(fields, stored.Field.Name)
+			}
+		}
+		joined = append(joined, api.SampleGap{Edge: name, Start: traffic.Epoch(gap.GetFirstEpoch()).Start(), End: end, Reason: traffic.Reason(gap.GetReason()), Fields: fields})
 	}
 	return joined
 }

@@ -1,7 +1,10 @@
 package rowquery
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sort"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/rowstore"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
@@ -36,15 +39,23 @@ func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster 
 		}
 		roster := loadRoster(first, last)
 		scope := r.describeScope(state, roster, request.Scope, first, last)
-		scope.Direction, scope.Fields = request.Direction, fields
+		scope.Direction, scope.Fields, scope.ListsUnobserved = request.Direction, fields, true
 		selection, err := rowstore.Select(ctx, db, scope)
 		if err != nil {
 			return nil, err
 		}
 		page := &rowpb.ExportPage{LastEpoch: int64(last), Gaps: r.listAmendedGaps(state, roster.ListEdges(request.Scope), traffic.EpochSpan{First: first, End: last + 1})}
 		for _, gap := range selection.Gaps {
-			page.Gaps = append(page.Gaps, &rowpb.Gap{Edge: uint32(gap.Edge), FirstEpoch: int64(gap.First), EndEpoch: int64(gap.End), Reason: string(gap.Reason)})
+			page.Gaps = append(page.Gaps, encodeGap(gap, 0))
 		}
+		for fields, gaps := range selection.Unobserved {
+			for _, gap := range gaps {
+				page.Unobserved = append(page.Unobserved, encodeGap(gap, fields))
+			}
+		}
+		slices.SortFunc(page.Unobserved, func(a, b *rowpb.Gap) int {
+			return cmp.Or(cmp.Compare(a.GetEdge(), b.GetEdge()), cmp.Compare(a.GetFirstEpoch(), b.GetFirstEpoch()))
+		})
 		columns := make([]int, len(samplerow.RowLayout))
 		for column := range columns {
 			columns[column] = column
@@ -54,6 +65,7 @@ func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster 
 		err = selection.Scan(ctx, request.Rows.Filter, 0, columns, 1, func(int) rowstore.Visitor {
 			return selection.FilterVisitor(func(batch *rowstore.Batch) {
 				rows := batch.Rows.SelectElements(batch.Indexes)
+				clearUnobserved(rows, batch.Minute, page.Unobserved)
 				for position, index := range batch.Indexes {
 					rows[samplerow.RowWeight][position] = batch.ComputeWeight(index)
 					if value := rows[interfaceColumn][position]; value != traffic.None {
@@ -71,6 +83,32 @@ func (r *Reader) ExportPage(ctx context.Context, state *store.State, loadRoster 
 		}
 		return page, err
 	})
+}
+
+func encodeGap(gap rowstore.Gap, fields traffic.FieldSet) *rowpb.Gap {
+	return &rowpb.Gap{Edge: uint32(gap.Edge), FirstEpoch: int64(gap.First), EndEpoch: int64(gap.End), Reason: string(gap.Reason), Fields: uint64(fields)}
+}
+
+// clearUnobserved gives the rows of minute the value none in the fields of unobserved, which ascends by edge and epoch.
+// An input stores any value in a field that it does not observe, such as port 0.
+func clearUnobserved(rows samplerow.Frame, minute traffic.Epoch, unobserved []*rowpb.Gap) {
+	for position := range rows.Len() {
+		edge, epoch := uint32(rows[samplerow.RowEdge][position]), int64(minute)+int64(rows[samplerow.RowEpochOffset][position])
+		index, isFound := sort.Find(len(unobserved), func(index int) int {
+			gap := unobserved[index]
+			return cmp.Or(cmp.Compare(edge, gap.GetEdge()), cmp.Compare(epoch, min(max(epoch, gap.GetFirstEpoch()), gap.GetEndEpoch()-1)))
+		})
+		if !isFound {
+			continue
+		}
+		for _, stored := range samplerow.StoredFields {
+			if traffic.FieldSet(unobserved[index].GetFields()).Contains(stored.Field.ID) {
+				for _, column := range stored.ListIndexes() {
+					rows[column][position] = 0
+				}
+			}
+		}
+	}
 }
 
 // listAmendedGaps returns the amendments of edges within period, in the epochs in which this shard has each.

@@ -42,6 +42,8 @@ type Scope struct {
 	Fields traffic.FieldSet
 	// FindMapDigest returns the customer map that the catalog prescribes for an epoch. It is called only if Fields has the customer.
 	FindMapDigest func(traffic.Epoch) uint64
+	// ListsUnobserved fills Selection.Unobserved.
+	ListsUnobserved bool
 	// SumsEdges fills Selection.EdgeTotals for every counted edge.
 	SumsEdges bool
 	// SkipsSections lets Selection.Totals include edges outside Members, so that only the sections of degraded
@@ -70,6 +72,8 @@ type Selection struct {
 	EdgeTotals map[traffic.EdgeID]*samplerow.Totals
 	// Gaps of one edge and reason may be adjacent.
 	Gaps []Gap
+	// Unobserved has the counted epochs in which an edge lacks stored fields, by the set of those.
+	Unobserved map[traffic.FieldSet][]Gap
 	// CountedCount is the number of counted edge-epochs.
 	CountedCount int
 
@@ -103,7 +107,7 @@ type selectedSegment struct {
 func newSelection(db pebble.Reader, scope Scope) *Selection {
 	return &Selection{
 		db: db, scope: scope, covered: roaring.New(), limits: map[limitsKey]*samplerow.Limits{},
-		EdgeTotals: map[traffic.EdgeID]*samplerow.Totals{}, losses: map[traffic.EdgeID]*samplerow.Totals{},
+		Unobserved: map[traffic.FieldSet][]Gap{}, EdgeTotals: map[traffic.EdgeID]*samplerow.Totals{}, losses: map[traffic.EdgeID]*samplerow.Totals{},
 	}
 }
 
@@ -139,6 +143,9 @@ func (s *Selection) addSpan(span *Selection) {
 	s.Gaps, s.segments = append(s.Gaps, span.Gaps...), append(s.segments, span.segments...)
 	s.CountedCount, s.exemptCount = s.CountedCount+span.CountedCount, s.exemptCount+span.exemptCount
 	s.covered = roaring.Or(s.covered, span.covered)
+	for fields, gaps := range span.Unobserved {
+		s.Unobserved[fields] = append(s.Unobserved[fields], gaps...)
+	}
 	for edge, totals := range span.EdgeTotals {
 		addEdgeTotals(s.EdgeTotals, edge, totals)
 	}

@@ -23,6 +23,7 @@ type spanReader struct {
 	changes          []memberChange
 	enrolled, exempt *roaring.Bitmap
 	gaps             [len(gapReasons)]gapTracker
+	unobserved       map[traffic.FieldSet]*gapTracker
 	pages            partReader
 	sets             edgeSets
 	// selectedEdges is the last selectedSegment.edges that is not nil.
@@ -37,6 +38,7 @@ type memberChange struct {
 
 func newSpanReader(selection *Selection, horizons *rowpb.Horizons) *spanReader {
 	r := &spanReader{Selection: selection, horizons: horizons, pages: partReader{db: selection.db}, enrolled: roaring.New(), exempt: roaring.New()}
+	r.unobserved = map[traffic.FieldSet]*gapTracker{}
 	// Members mostly ascend by ID. A bitmap takes them fastest in that order, and changes is read from its end.
 	for _, member := range slices.Backward(r.scope.Members) {
 		if first := max(member.First, r.scope.First); first < member.End && first <= r.scope.Last {
@@ -119,6 +121,7 @@ func (r *spanReader) readMinutes(ctx context.Context) (err error) {
 	for index := range r.gaps {
 		r.Gaps = r.gaps[index].advance(r.Gaps, r.scope.Last+1, nil, gapReasons[index])
 	}
+	r.advanceUnobserved(r.scope.Last+1, nil)
 	return err
 }
 
@@ -128,6 +131,8 @@ type epochFacts struct {
 	// stored has the enrolled edges with a section, and counted those whose section counts.
 	stored, counted *roaring.Bitmap
 	gaps            [len(gapReasons)]*roaring.Bitmap
+	// unobserved has the counted edges that lack each set of fields, under Scope.ListsUnobserved.
+	unobserved map[traffic.FieldSet]*roaring.Bitmap
 }
 
 func (f *epochFacts) addGap(reason traffic.Reason, edges *roaring.Bitmap) {
@@ -162,6 +167,7 @@ func (r *spanReader) readMinute(minute traffic.Epoch, segments []storedSegment) 
 		for index, edges := range facts.gaps {
 			r.Gaps = r.gaps[index].advance(r.Gaps, epoch, edges, gapReasons[index])
 		}
+		r.advanceUnobserved(epoch, facts.unobserved)
 	}
 	return nil
 }
@@ -195,6 +201,9 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 		if readers := r.scope.InterfaceReaders; readers != nil && !traffic.FieldSet(group.GetObservedFields()).Contains(traffic.Interface) && edges.Intersects(readers) {
 			facts.addGap(pull.ReasonNotObserved, roaring.And(edges, readers))
 			edges, isWhole = roaring.AndNot(edges, readers), false
+		}
+		if r.scope.ListsUnobserved {
+			facts.addUnobserved(traffic.FieldSet(group.GetObservedFields()), edges)
 		}
 		isEmpty = false
 		facts.counted, counted[offset] = unite(facts.counted, edges), unite(counted[offset], edges)

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"strings"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/packet"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 const (
@@ -22,6 +24,7 @@ const (
 	blockStatistics     = 5
 	blockEnhancedPacket = 6
 
+	optionName           = 2
 	optionTimeResolution = 9
 	optionCheckSequence  = 13
 	optionTimeOffset     = 14
@@ -50,6 +53,7 @@ type pcapngFile struct {
 }
 
 type captureInterface struct {
+	name               string
 	linkType           packet.LinkType
 	snapshotBytes      uint32
 	ticksPerSecond     uint64
@@ -127,6 +131,8 @@ func (f *pcapngFile) addInterface(body []byte) error {
 	added := captureInterface{linkType: packet.LinkType(f.decodeUint16(body)), snapshotBytes: f.decodeUint32(body[4:]), ticksPerSecond: 1e6}
 	err := f.readOptions(body[8:], func(code uint16, value []byte) error {
 		switch length := len(value); {
+		case code == optionName:
+			added.name = traffic.EscapeInterfaceName(strings.TrimRight(string(value), "\x00"))
 		case code == optionCheckSequence && length == 1:
 			// The specification gives this length in bits, and its example in bytes. Writers use both.
 			if added.checkSequenceBytes = uint32(value[0]); value[0] >= 8 {
@@ -264,7 +270,7 @@ func (f *pcapngFile) decodePacket(blockType uint32, body []byte, frame *Frame) e
 			return err
 		}
 	}
-	frame.LinkType = source.linkType
+	frame.LinkType, frame.Interface = source.linkType, source.name
 	frame.Data = body[:capturedBytes]
 	frame.stripCheckSequence(checkSequenceBytes)
 	return checkLinkType(frame.LinkType)

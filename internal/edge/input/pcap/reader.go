@@ -35,6 +35,8 @@ type Frame struct {
 	Data []byte
 	// Length is the frame's original length, without a frame check sequence that the file declares.
 	Length uint32
+	// Interface is the name that a pcapng file gives the frame's interface, after traffic.EscapeInterfaceName, or empty.
+	Interface string
 }
 
 // stripCheckSequence removes the last byteCount bytes of the original frame. It leaves

@@ -27,7 +27,7 @@ var testFrame = inputtest.BuildUDPFrame("192.0.2.1", "198.51.100.1", 53, make([]
 
 func readAll(capture []byte) (frames []Frame, err error) {
 	_, err = ReadFrames(bytes.NewReader(capture), func(frame *Frame) error {
-		frames = append(frames, Frame{frame.Time.UTC(), frame.LinkType, slices.Clone(frame.Data), frame.Length})
+		frames = append(frames, Frame{frame.Time.UTC(), frame.LinkType, slices.Clone(frame.Data), frame.Length, frame.Interface})
 		return nil
 	})
 	return frames, err
@@ -76,12 +76,12 @@ func TestReadsLinkTypeAndOriginalLengthOfEachFrame(t *testing.T) {
 func TestReadsWhatGopacketWrites(t *testing.T) {
 	var classic, pcapng bytes.Buffer
 	classicWriter := pcapgo.NewWriter(&classic)
-	pcapngWriter, err := pcapgo.NewNgWriter(&pcapng, layers.LinkTypeEthernet)
+	pcapngWriter, err := pcapgo.NewNgWriterInterface(&pcapng, pcapgo.NgInterface{LinkType: layers.LinkTypeEthernet}, pcapgo.NgWriterOptions{})
 	err = errors.Join(err, classicWriter.WriteFileHeader(96, layers.LinkTypeEthernet))
 	var expected []Frame
 	random := rand.NewChaCha8([32]byte{})
 	for i := range 1000 {
-		frame := Frame{time.UnixMicro(int64(random.Uint64() % 4e15)).UTC(), packet.LinkEthernet, make([]byte, i+i/999*3*readBytes), 1 << 19}
+		frame := Frame{time.UnixMicro(int64(random.Uint64() % 4e15)).UTC(), packet.LinkEthernet, make([]byte, i+i/999*3*readBytes), 1 << 19, ""}
 		_, _ = random.Read(frame.Data)
 		info := gopacket.CaptureInfo{Timestamp: frame.Time, CaptureLength: len(frame.Data), Length: int(frame.Length)}
 		err = errors.Join(err, classicWriter.WritePacket(info, frame.Data), pcapngWriter.WritePacket(info, frame.Data))
@@ -166,12 +166,12 @@ func TestReadsEveryPcapngBlockType(t *testing.T) {
 		addBlock(6, []uint32{3, 0, 0, 1, 90}, []byte("k\x00\x00\x00"), []uint16{2, 4}, uint32(2<<5|1))
 	}
 	expected := slices.Repeat([]Frame{
-		{time.Time{}, packet.LinkEthernet, []byte("abc"), 60},
-		{time.Unix(1<<22-100, 5e8).UTC(), packet.LinkRawIP, []byte("de"), 70},
-		{time.Unix(1, 5e8).UTC(), packet.LinkEthernet, []byte("f"), 80},
-		{time.Unix(0, 0).UTC(), packet.LinkEthernet, []byte("ghi"), 3},
-		{time.Unix(0, 0).UTC(), packet.LinkEthernet, []byte("j"), 86},
-		{time.Unix(0, 0).UTC(), packet.LinkEthernet, []byte("k"), 88},
+		{time.Time{}, packet.LinkEthernet, []byte("abc"), 60, ""},
+		{time.Unix(1<<22-100, 5e8).UTC(), packet.LinkRawIP, []byte("de"), 70, ""},
+		{time.Unix(1, 5e8).UTC(), packet.LinkEthernet, []byte("f"), 80, ""},
+		{time.Unix(0, 0).UTC(), packet.LinkEthernet, []byte("ghi"), 3, ""},
+		{time.Unix(0, 0).UTC(), packet.LinkEthernet, []byte("j"), 86, ""},
+		{time.Unix(0, 0).UTC(), packet.LinkEthernet, []byte("k"), 88, ""},
 	}, 2)
 	if actual, err := readAll(capture); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("frames are %v, %v, expected %v", actual, err, expected)
