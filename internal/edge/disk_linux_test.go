@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -67,4 +68,31 @@ type scheduledInput struct {
 func (i scheduledInput) Schedule(settings meter.Settings) {
 	i.Meter.Schedule(settings)
 	i.onSchedule()
+}
+
+// This test shows an open bug, and fails once a host without a credential dials while its request cannot be read.
+func TestKnownBugFirstJoinWaitsForADiskThatHangs(t *testing.T) {
+	t.Parallel()
+	authority, err := pki.NewAuthority()
+	testkit.RequireNoError(t, err)
+	var hasDialed atomic.Bool
+	config := edge.Config{
+		DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Join: &edge.JoinConfig{TokenFile: filepath.Join(t.TempDir(), "token.yaml")},
+		Dial: func(context.Context, string) (net.Conn, error) {
+			hasDialed.Store(true)
+			return nil, errors.New("unreachable")
+		},
+	}
+	token, path := credential.JoinToken{Token: "join", Coordinators: []string{"a:1"}, Authority: string(authority.Certificate)}, filepath.Join(config.DataDirectory, "join.yaml")
+	testkit.RequireNoError(t, errors.Join(token.Save(config.Join.TokenFile), syscall.Mkfifo(path, 0o600)))
+	ctx, cancel := context.WithCancel(t.Context())
+	running := wait.StartCall(func() (struct{}, error) { return struct{}{}, edge.Run(ctx, config, meter.New(1514)) })
+	pipe, err := os.OpenFile(path, os.O_WRONLY, 0) // It returns once the edge reads.
+	testkit.RequireNoError(t, err)
+	if time.Sleep(2 * edge.DiskTimeout); hasDialed.Load() {
+		t.Error("the host dials while its read hangs, so the bug is gone: make this a regression test, and remove its known issue")
+	}
+	cancel()
+	testkit.RequireNoError(t, errors.Join(os.Remove(path), pipe.Close()))
+	_, _ = running.Wait(t.Context()) // An empty request is an error.
 }

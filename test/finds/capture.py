@@ -71,8 +71,8 @@ def printed_rule_drops_a_bridged_flood_only_with_the_module_that_it_names(cluste
 
 
 @case()
-def limit_restart_with_pins_gives_rules_on_pulled_fields_an_error(cluster):
-    """The new process has no samples of the resumed epoch, and the edge's 1,000 packets/s exceed the threshold."""
+def restart_with_pins_gives_rules_on_pulled_fields_no_error(cluster):
+    """The new process has taken over the samples of the resumed epoch, and the edge's 1,000 packets/s exceed the threshold."""
     def send_traffic():
         frames, start_time = [build_udp_frame(443, destination=f"203.0.113.{index}") for index in range(50)], time.time()
         for index in range(1 << 30):
@@ -95,8 +95,7 @@ def limit_restart_with_pins_gives_rules_on_pulled_fields_an_error(cluster):
     cluster.start_edge("e1", *flags)
     assert not (answer := cluster.count_packets(restart_epoch))["partial"], f"the restart has lost its epoch: {answer}"
     sleep_until(restart_epoch + 3, 4)
-    errors = list_rule_errors(cluster)
-    assert set(errors) == {"any", "idle"} and all("restart" in error for error in errors.values()), f"expected errors that name a restart, got {errors}"
+    assert not (errors := list_rule_errors(cluster)), f"the errors after the restart are {errors}"
 
 
 @case()

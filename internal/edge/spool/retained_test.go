@@ -315,3 +315,16 @@ func TestExactTotalsOutlastTablesButDisplaceNoEpoch(t *testing.T) {
 		}
 	}
 }
+
+// This test shows an open bug, and fails once the default limit retains half a day of a busy edge's acknowledged summaries.
+func TestKnownBugBusyEdgeRetainsLessThanADay(t *testing.T) {
+	const summaryBytes, epochCount = 100_000, MaxEpochCount / 2
+	spool := &Spool{limitBytes: 256 << 20}
+	for number := range uint32(epochCount) {
+		spool.segments = append(spool.segments, segment{1 + number, summaryBytes})
+		spool.retained = append(spool.retained, retainedSummary{epoch: traffic.Epoch(number), size: summaryBytes, segment: 1 + number})
+	}
+	if spool.selectEvictedSegment() < 0 {
+		t.Error("no segment is evicted, so the bug is gone: make this a regression test, and remove its known issue")
+	}
+}

@@ -3,6 +3,7 @@ package bytebudget
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -181,5 +182,16 @@ func TestExporterWithALowRateDoesNotHideAnothersFlood(t *testing.T) {
 	}
 	if actual := countKeys(100_000); !actual.IsFlood(countKeys(0)) {
 		t.Errorf("the keys are %+v, expected a flood", actual)
+	}
+}
+
+// This test shows an open bug, and fails once the flood is recognized.
+func TestKnownBugCountSketchHidesAFlood(t *testing.T) {
+	countKeys := func(cellCount int) KeyCounts {
+		table := sketch.Table{Dimension: traffic.SrcPrefix, Entries: slices.Repeat([]sketch.Entry{{Count: 1}}, cellCount)}
+		return CountKeys(&sketch.Measurement{Probability: 1, Schema: sketch.Schema{Kind: traffic.SketchCount}, Tables: []sketch.Table{table}})
+	}
+	if countKeys(100_000).IsFlood(countKeys(100)) {
+		t.Error("the flood is recognized, so the bug is gone: make this a regression test, and remove its known issue")
 	}
 }
