@@ -331,23 +331,13 @@ func TestMissedReadingDoesNotWidenNextEpochsMargin(t *testing.T) {
 	}
 }
 
-// The second epoch's margin is the 3,000 packets that follow the last reading of the first.
+// The 3,000 packets that follow the interval's end may have been in flight, so the 200 dropped ones are no proved loss.
 func TestBoundsHoldABurstBelowTheMarginWhileXDPIsAttached(t *testing.T) {
 	f := newFixture(t, Config{Interface: receiverName})
 	attachFloodFilter(t)
-	f.Schedule(inputtest.NewSettings(testEpoch, 1))
-	f.Schedule(inputtest.NewSettings(testEpoch+1, 1))
-	f.PacketCount()
-	f.setClock(testEpoch.Start())
-	f.PacketCount()
-	f.setClock(testEpoch.End().Add(-100 * time.Millisecond))
-	f.PacketCount()
-	sendPlainFrames(t, senderName, 3000)()
-	f.setClock(testEpoch.End())
-	assertComplete(t, f.Collect(testEpoch), 3000)
-	sendPairs(t, senderName, 200)()
-	f.setClock((testEpoch + 1).End())
-	if m := f.Collect(testEpoch + 1); m.LostPackets < 200 || m.BoundLostBytes() < float64(200*len(floodFrame)) {
+	socket := inputtest.OpenPacketSocket(t, senderName)
+	f.sleep = func(time.Duration) { inputtest.SendFrames(t, socket, plainFrame, 3000) }
+	if m := f.measure(1, sendPairs(t, senderName, 200)); m.LostPackets < 200 || m.BoundLostBytes() < float64(200*len(floodFrame)) {
 		t.Errorf("totals are %+v, expected bounds that hold 200 packets of %d bytes", m.Totals, len(floodFrame))
 	}
 }
