@@ -62,6 +62,8 @@ type CreatedJoinToken struct {
 	// Coordinators are the ingest addresses of the region's shard.
 	Coordinators []string `json:"coordinators"`
 	Authority    string   `json:"authority"`
+	// ClusterID differs between two clusters, also if they have the same authority.
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 // The states of an UnenrolledHost.

@@ -1724,6 +1724,7 @@ components:
       properties:
         coordinators: {type: array, items: {type: string}}
         authority: {type: string}
+        cluster_id: {type: string, description: "Identifies the cluster. A token's file has it in the line `# cluster_id: ID`, so that a host with another cluster's credential joins again."}
     Region:
       type: object
       required: [name, shard, edge_count]

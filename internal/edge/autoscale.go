@@ -27,7 +27,7 @@ const (
 
 // JoinConfig makes an edge enroll itself, and keep its credential in its data directory.
 type JoinConfig struct {
-	// TokenFile is read only while the edge has no credential.
+	// TokenFile may be absent while the edge has a credential.
 	TokenFile string
 	// Name is optional; see join.Client.Begin.
 	Name string
@@ -73,6 +73,9 @@ func (c *Config) newJoinClient() join.Client {
 // joinCluster sets e.Credential. Meanwhile, and until ctx ends, background sends the leaves
 // that an earlier process could not, of which one may free the edge's name.
 func (e *edge) joinCluster(ctx context.Context, background *sync.WaitGroup) error {
+	if err := e.archivePreviousCluster(ctx); err != nil {
+		return err
+	}
 	client := e.newJoinClient()
 	background.Go(func() { sendLeaves(ctx, client) })
 	firstEpoch, isFirstAttempt, err := client.Begin(e.Join.Name, e.startEpoch)
@@ -137,6 +140,9 @@ func Announce(ctx context.Context, config Config) error {
 	lock, err := lockDirectory(config.DataDirectory)
 	if err == nil {
 		defer lock.Close()
+		if err := config.archivePreviousCluster(ctx); err != nil {
+			return err
+		}
 		_, _, err = client.Begin(config.Join.Name, traffic.EpochAt(config.Now()))
 	}
 	if err != nil {

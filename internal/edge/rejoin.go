@@ -41,9 +41,13 @@ func (e *edge) startRejoining(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var worker sync.WaitGroup
 	worker.Go(func() {
+		tokenChecks := time.NewTicker(tokenCheckInterval)
+		defer tokenChecks.Stop()
 		for e.Join != nil && ctx.Err() == nil {
 			select {
 			case <-ctx.Done():
+			case <-tokenChecks.C:
+				e.checkJoinToken()
 			case removed := <-e.removals:
 				if removed.edge != traffic.EdgeID(e.edgeID.Load()) || ctx.Err() != nil {
 					continue

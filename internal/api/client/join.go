@@ -28,7 +28,7 @@ func (c *Client) CreateJoinToken(ctx context.Context, limits api.JoinTokenLimits
 	token := pki.NewToken()
 	created, err := sendJSON[api.CreatedJoinToken](ctx, c, http.MethodPost, "/join-tokens", api.NewJoinToken{JoinTokenLimits: limits, TokenHash: pki.HashToken(token)})
 	if err == nil {
-		err = credential.JoinToken{Token: token, Coordinators: created.Coordinators, Authority: created.Authority}.Save(path)
+		err = credential.JoinToken{Token: token, Coordinators: created.Coordinators, Authority: created.Authority, ClusterID: created.ClusterID}.Save(path)
 	}
 	if err != nil {
 		return api.JoinToken{}, errors.Join(err, os.Remove(path))

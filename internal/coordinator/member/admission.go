@@ -2,9 +2,6 @@ package member
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"slices"
 	"strconv"
 	"time"
@@ -13,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -35,8 +33,7 @@ func (m *Member) ClusterID() string {
 	if current.Version() == 0 {
 		return ""
 	}
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(nil, current.NewestSchema().HashSecret))
-	return hex.EncodeToString(digest[:8])
+	return credential.ComputeClusterID(current.NewestSchema().HashSecret)
 }
 
 // RequireShard makes a call with the result fail unless it reaches the shard with the given number.

@@ -39,7 +39,7 @@ type Client struct {
 	Directory string
 	// RuntimeDirectory, unless empty, is in memory, and holds a copy of the first start of this boot.
 	RuntimeDirectory string
-	// TokenFile is read only while the edge has no credential.
+	// TokenFile may be absent while the edge has a credential.
 	TokenFile string
 	// ReadUptime is ReadHostUptime, or nil for this process's monotonic clock.
 	ReadUptime func() Uptime
@@ -108,11 +108,15 @@ func (c Client) Begin(name string, currentEpoch traffic.Epoch) (firstEpoch traff
 
 // Renew is Begin for a host whose edge was removed. It deletes that edge's credential, and dates the new edge from start.
 func (c Client) Renew(name string, start Start) error {
-	pending := request{Name: cmp.Or(name, generateName()), Token: pki.NewToken(), Start: start}
-	if err := configfile.Save(filepath.Join(c.Directory, requestFileName), pending); err != nil {
+	if err := c.StoreRequest(name, start); err != nil {
 		return err
 	}
 	return errors.Join(os.RemoveAll(filepath.Join(c.Directory, credentialFileName)), configfile.SyncDirectory(c.Directory))
+}
+
+// StoreRequest stores the request that Join sends once the edge has no credential.
+func (c Client) StoreRequest(name string, start Start) error {
+	return configfile.Save(filepath.Join(c.Directory, requestFileName), request{Name: cmp.Or(name, generateName()), Token: pki.NewToken(), Start: start})
 }
 
 // MayHaveIdentity is false if the data directory has neither a credential nor a request, or if this user cannot open it.
@@ -173,10 +177,8 @@ func (c Client) RepeatJoin(ctx context.Context, lost credential.Credential, star
 		start = exact
 	}
 	pending := request{Name: lost.Edge, Token: lost.Token, Start: start, lostEdgeID: lost.EdgeID}
-	if c.ReadConfiguration != nil {
-		if schemas := c.ReadConfiguration().GetSchemas(); len(schemas) > 0 {
-			pending.enrollmentProof = credential.ComputeEnrollmentProof(schemas[0].GetHashSecret(), pki.HashToken(lost.Token))
-		}
+	if hashSecret := c.readHashSecret(); hashSecret != 0 {
+		pending.enrollmentProof = credential.ComputeEnrollmentProof(hashSecret, pki.HashToken(lost.Token))
 	}
 	reply, token, err := c.sendRequest(ctx, &pending, false)
 	if reply == nil || traffic.EdgeID(reply.GetEdgeId()) == lost.EdgeID {
@@ -196,6 +198,7 @@ func (c Client) saveCredential(pending request, reply *ingestpb.JoinResponse, to
 		Coordinators: reply.GetCoordinatorAddresses(),
 		Authority:    token.Authority,
 		FirstEpoch:   pending.Epoch,
+		ClusterID:    token.ClusterID,
 	}.Save(filepath.Join(c.Directory, credentialFileName))
 	if err != nil {
 		return credential.Credential{}, err

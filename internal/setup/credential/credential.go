@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-
-	"go.yaml.in/yaml/v4"
 
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -36,25 +33,21 @@ type Credential struct {
 	// Authority is the PEM certificate that signs the coordinators' certificates.
 	Authority string `json:"authority" yaml:"authority"`
 	// FirstEpoch is when a host that has joined first tried to, by its own clock, or after a rotation the roster's first epoch.
-	// It dates an enrollment that a recovery has lost. The file has it in a comment, since earlier releases refuse an unknown key.
+	// It dates an enrollment that a recovery has lost. The file has it in a comment.
 	FirstEpoch traffic.Epoch `json:"first_epoch,omitempty" yaml:"-"`
+	// ClusterID is that of the JoinToken with which the host has joined, or empty.
+	ClusterID string `json:"-" yaml:"-"`
 
 	// path is the file that Load read, or empty.
 	path string
 }
 
-// firstEpochFormat is the first line of a file whose credential has a FirstEpoch.
-const firstEpochFormat = "# first_epoch: %d"
-
 // Load reads and validates the credential file at path.
 func Load(path string) (Credential, error) {
 	var credential Credential
 	err := configfile.Load(path, &credential)
-	credential.path = path
-	if file, err := os.Open(path); err == nil {
-		defer file.Close()
-		_, _ = fmt.Fscanf(file, firstEpochFormat, &credential.FirstEpoch) // Only a join and a rotation write that line.
-	}
+	credential.path, credential.ClusterID = path, readComment(path, clusterIDPrefix)
+	_, _ = fmt.Sscan(readComment(path, firstEpochPrefix), &credential.FirstEpoch) // Only a join and a rotation write that line.
 	return credential, err
 }
 
@@ -73,14 +66,11 @@ func (c Credential) ReloadToken() (string, error) {
 
 // Save writes the credential to path, readable only by its owner.
 func (c Credential) Save(path string) error {
-	var document yaml.Node
-	if err := document.Encode(c); err != nil {
-		return err
-	}
+	firstComment := firstEpochPrefix // Earlier releases read it only in the first line.
 	if c.FirstEpoch != 0 {
-		document.HeadComment = fmt.Sprintf(firstEpochFormat, c.FirstEpoch)
+		firstComment += fmt.Sprint(int64(c.FirstEpoch))
 	}
-	return configfile.Save(path, &document)
+	return saveWithComments(path, c, firstComment, clusterIDPrefix+c.ClusterID)
 }
 
 // Validate names the first field that is missing or malformed.

@@ -12,16 +12,21 @@ type JoinToken struct {
 	// Coordinators and Authority are as in Credential.
 	Coordinators []string `yaml:"coordinators"`
 	Authority    string   `yaml:"authority"`
+	// ClusterID is a result of ComputeClusterID, or empty in the token of an earlier release. The file has it in a comment.
+	ClusterID string `yaml:"-"`
 }
 
 // LoadJoinToken reads and validates the file at path.
 func LoadJoinToken(path string) (token JoinToken, err error) {
 	err = configfile.Load(path, &token)
+	token.ClusterID = readComment(path, clusterIDPrefix)
 	return token, err
 }
 
 // Save writes the token to path, readable only by its owner.
-func (t JoinToken) Save(path string) error { return configfile.Save(path, t) }
+func (t JoinToken) Save(path string) error {
+	return saveWithComments(path, t, clusterIDPrefix+t.ClusterID)
+}
 
 // Validate names the first field that is missing or malformed.
 func (t JoinToken) Validate() error {

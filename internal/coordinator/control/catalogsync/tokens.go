@@ -8,6 +8,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/errortype"
+	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 )
 
@@ -63,6 +64,7 @@ func (a *Admin) CommitJoinToken(ctx context.Context, requested catalog.JoinToken
 	number, _ := current.RegionShard(token.Region)
 	return api.CreatedJoinToken{
 		JoinToken: describeJoinToken(token), Coordinators: current.Shard(number).IngestAddresses(), Authority: a.dependencies.Authority,
+		ClusterID: credential.ComputeClusterID(current.NewestSchema().HashSecret),
 	}, err
 }
 
