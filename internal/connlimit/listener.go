@@ -3,7 +3,6 @@ package connlimit
 
 import (
 	"container/list"
-	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -151,16 +150,16 @@ func (c *conn) CloseWrite() error {
 	return nil
 }
 
-// Pin keeps its Listener from closing connection, which may be wrapped in TLS. It ignores any other connection.
+// Pin keeps its Listener from closing connection, which may be wrapped in others with the method NetConn. It ignores any other connection.
 func Pin(connection net.Conn) { updateConn(connection, func(c *conn) { c.setState(statePinned) }) }
 
 func updateConn(connection net.Conn, update func(*conn)) {
-	if wrapped, isTLS := connection.(*tls.Conn); isTLS {
-		connection = wrapped.NetConn()
-	}
-	if c, isLimited := connection.(*conn); isLimited {
-		c.listener.mutex.Lock()
-		defer c.listener.mutex.Unlock()
-		update(c)
+	switch typed := connection.(type) {
+	case *conn:
+		typed.listener.mutex.Lock()
+		defer typed.listener.mutex.Unlock()
+		update(typed)
+	case interface{ NetConn() net.Conn }:
+		updateConn(typed.NetConn(), update)
 	}
 }

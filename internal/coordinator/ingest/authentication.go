@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/connlimit"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/edgerpc"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -90,8 +91,12 @@ func (s *Server) authenticateEdge(ctx context.Context) (*catalog.Edge, error) {
 		s.metrics.refusedCredentials.Inc()
 		return nil, s.checkRevocation(state.Catalog, edge)
 	}
+	pinCaller(ctx)
 	return edge, nil
 }
+
+// pinCaller keeps further connections from displacing that of a call which has proved a secret.
+func pinCaller(ctx context.Context) { connlimit.Pin(edgerpc.FindSocket(ctx)) }
 
 // mayBeLost reports whether a recovery may have lost the enrollment of id, which current lacks. An id above the reserved ones
 // is either lost together with earlier recoveries, or not yet copied. Only the leader states that loss, so that a follower

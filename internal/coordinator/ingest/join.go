@@ -86,6 +86,9 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 		s.ignoredJoins.record(ignoredJoin{join.Name, string(join.TokenHash)}, refusal.Error())
 		return nil, status.Error(codes.PermissionDenied, refusal.Error())
 	}
+	if refusal == nil {
+		pinCaller(ctx)
+	}
 	// The host is known from here on, even if it stops before the reply.
 	storeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), rosterTimeout)
 	defer cancel()

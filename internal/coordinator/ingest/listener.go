@@ -4,8 +4,6 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
-
-	"github.com/rivermark/sketchmon/internal/connlimit"
 )
 
 // handshakeListener lets TLS handshakes compute on a quarter of the processors, which leaves the
@@ -54,9 +52,7 @@ func (c *handshakeConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *handshakeConn) Write(data []byte) (int, error) {
-	if !c.hasWritten.Swap(true) {
-		connlimit.Pin(c.Conn)
-	}
+	c.hasWritten.Store(true)
 	c.releaseSlot()
 	return c.Conn.Write(data)
 }

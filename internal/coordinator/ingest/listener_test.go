@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -11,8 +12,12 @@ import (
 
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/rivermark/sketchmon/internal/connlimit"
+	"github.com/rivermark/sketchmon/internal/coordinator/ingest/edgerpc"
+	"github.com/rivermark/sketchmon/internal/ingestclient"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 func TestHandshakesComputeInTurnAndNeverWaitForAClient(t *testing.T) {
@@ -64,6 +69,49 @@ func TestHandshakesComputeInTurnAndNeverWaitForAClient(t *testing.T) {
 				t.Fatalf("%d handshakes are complete, expected %d", actual, expected)
 			}
 			time.Sleep(computeDuration)
+		}
+	})
+}
+
+func TestUnauthenticatedClientsNeitherExcludeNorDisplaceAnEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionLimit = 4
+		authority, err := pki.NewAuthority()
+		testkit.RequireNoError(t, err)
+		identity, err := pki.IssueCoordinator(authority, "a")
+		testkit.RequireNoError(t, err)
+		serverConfig, err := pki.NewServerConfig(identity)
+		testkit.RequireNoError(t, err)
+		clientConfig, err := pki.NewClientConfig(authority.Certificate)
+		testkit.RequireNoError(t, err)
+		network := bufconn.Listen(1 << 16)
+		listener := limitListener(connlimit.NewListener(network, func(int) int { return connectionLimit }))
+		leave := edgerpc.NewUnaryMethod(func(ctx context.Context, _ *ingestpb.LeaveRequest) (*ingestpb.LeaveResponse, error) {
+			pinCaller(ctx)
+			return &ingestpb.LeaveResponse{}, nil
+		})
+		go func() {
+			_ = edgerpc.Serve(t.Context(), listener, serverConfig, map[string]edgerpc.Method{ingestpb.Ingest_Leave_FullMethodName: leave})
+		}()
+		dial := func() net.Conn {
+			defer synctest.Wait()
+			connection, err := network.Dial()
+			testkit.RequireNoError(t, err)
+			return connection
+		}
+		openHandshakes := func() {
+			for range 2 * connectionLimit {
+				_ = tls.Client(dial(), clientConfig).Handshake() // The server may close the connection.
+			}
+		}
+		openHandshakes()
+		connection, err := ingestclient.NewConnection("a", dial(), clientConfig)
+		testkit.RequireNoError(t, err)
+		defer connection.Close()
+		for range 2 {
+			_, err = ingestpb.NewIngestClient(connection).Leave(t.Context(), &ingestpb.LeaveRequest{})
+			testkit.RequireNoError(t, err)
+			openHandshakes()
 		}
 	})
 }

@@ -80,6 +80,7 @@ func (s *Server) authenticateRelay(ctx context.Context) (catalog.Relay, error) {
 			return relay, status.Errorf(codes.Unavailable, "relay %q is not in this coordinator's catalog", names[0])
 		}
 		if pki.VerifyToken(tokens[0], relay.TokenHash) {
+			pinCaller(ctx)
 			return relay, nil
 		}
 	}

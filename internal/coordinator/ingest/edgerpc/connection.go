@@ -245,7 +245,7 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 	var err error
 	if !exists {
 		err = status.Errorf(codes.Unimplemented, "method %q is unknown", name)
-	} else if stream.receiver, err = method.Open(metadata.NewIncomingContext(stream.ctx, incoming), stream); err == nil && frame.StreamEnded() {
+	} else if stream.receiver, err = method.Open(metadata.NewIncomingContext(context.WithValue(stream.ctx, socketKey{}, c.socket), incoming), stream); err == nil && frame.StreamEnded() {
 		err = stream.receiver.ReceiveEnd()
 	}
 	if err != nil {
@@ -257,6 +257,15 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 		stream.finish()
 	})
 	return nil
+}
+
+// socketKey is the context key of a call's net.Conn.
+type socketKey struct{}
+
+// FindSocket returns the connection of the call that ctx belongs to, or nil.
+func FindSocket(ctx context.Context) net.Conn {
+	socket, _ := ctx.Value(socketKey{}).(net.Conn)
+	return socket
 }
 
 // addStream returns false if the connection already has maxStreamCount streams.
