@@ -24,7 +24,7 @@ var systemResolver = newResolver(func(ctx context.Context, host string) ([]net.I
 // DialTCP connects to address without TCP keepalives, so the caller must detect a dead peer by pings or timeouts.
 // The deadline of ctx need not cover a slow name lookup if the caller retries: the lookup continues for the next call.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: preferBBR}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: configureClient}
 	host, port, err := net.SplitHostPort(address)
 	if _, parseErr := netip.ParseAddr(host); err != nil || host == "" || parseErr == nil {
 		return dialer.DialContext(ctx, "tcp", address)

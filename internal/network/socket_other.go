@@ -6,4 +6,6 @@ import "errors"
 
 func selectBBR(uintptr) {}
 
+func limitUnsentBytes(uintptr) {}
+
 func acceptIPv4(uintptr) error { return errors.ErrUnsupported }

@@ -14,10 +14,14 @@ import (
 )
 
 const (
-	// A call has at most maxCallMinuteCount minutes, and no further one from callBytes on. An edge makes one in each epoch.
-	maxCallMinuteCount, callBytes = 64, 1 << 20
-	// callTimeout exceeds the leader's wait for the other edges, and for another shard.
-	callTimeout = 45 * time.Second
+	// A call has at most maxCallMinuteCount minutes, and no further one from maxCallBytes on. An edge makes one in each epoch.
+	maxCallMinuteCount, maxCallBytes = 64, 1 << 20
+	// Calls grow from initialCallBytes while they take less than targetCallDuration. A relay sends nothing else
+	// during one, and a broken connection discards it.
+	initialCallBytes, targetCallDuration = 128 << 10, 10 * time.Second
+	// callTimeout exceeds the leader's wait for the other edges, and for another shard. A call also has the time to send
+	// its bytes at minBytesPerSecond. It need not detect a dead connection, which the uplink closes.
+	callTimeout, minBytesPerSecond = 45 * time.Second, 1000
 	// finalRetryDelay separates the calls of Deliver after a failure or a deferral.
 	finalRetryDelay = 500 * time.Millisecond
 )
@@ -80,7 +84,7 @@ func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _
 	sizes := map[traffic.Epoch]int64{}
 	requestBytes := 0
 	for _, minute := range s.listSendableMinutes(time.Now(), isFinal) {
-		if len(sizes) == maxCallMinuteCount || requestBytes >= callBytes {
+		if len(sizes) == maxCallMinuteCount || requestBytes >= s.callBytes {
 			break
 		}
 		records, size, err := s.spool.readRecords(minute)
@@ -97,9 +101,11 @@ func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _
 	if len(sizes) == 0 {
 		return false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(requestBytes/minBytesPerSecond)*time.Second)
 	defer cancel()
+	start := time.Now()
 	response, err := s.link.SubmitRows(ctx, request)
+	s.resizeCalls(requestBytes, time.Since(start), err == nil)
 	if err != nil {
 		return true, err
 	}
@@ -115,6 +121,17 @@ func (s *Sender) sendMinutes(ctx context.Context, isFinal bool) (hasSent bool, _
 		}
 	}
 	return true, nil
+}
+
+// resizeCalls sets s.callBytes after a call of requestBytes.
+func (s *Sender) resizeCalls(requestBytes int, duration time.Duration, isAnswered bool) {
+	factor := targetCallDuration.Seconds() / max(duration, targetCallDuration/2).Seconds()
+	switch {
+	case factor < 1:
+		s.callBytes = int(float64(min(requestBytes, s.callBytes))*factor) + 1
+	case isAnswered:
+		s.callBytes = min(max(s.callBytes, int(float64(requestBytes)*factor)), maxCallBytes)
+	}
 }
 
 // countRows returns the rows of direction that the headers of records state.

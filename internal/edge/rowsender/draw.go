@@ -1,6 +1,7 @@
 package rowsender
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"os"
@@ -25,8 +26,12 @@ const (
 	// maxRiseAge is the distance in epochs from which a plan's risen customers no longer apply.
 	maxRiseAge   = samplerow.MinuteEpochCount
 	fetchTimeout = time.Second
-	// A smaller block is compressed only when its minute is sent. At 20 bytes a row, the default spool holds a day of them.
+	// A smaller block is compressed only when its minute is sent.
 	minCompressedRowCount = 384
+	// A spooled block takes at most about spooledBlockBytes, and spooledRowBytes for each row.
+	spooledBlockBytes, spooledRowBytes = 256, 48
+	// minSpooledRowLimit applies to a spool that is too small for a day.
+	minSpooledRowLimit = 4
 )
 
 // SealedEpoch describes the summary of an epoch.
@@ -211,6 +216,21 @@ func (s *Sender) spoolBlock(sealed SealedEpoch, block *samplerow.Block) {
 	s.reportSpoolError(s.spool.addRecord(block.Minute, record))
 }
 
+// limitSpooledRows returns the most rows of one direction and epoch with which a day fits in the spool, or 0 if there is no limit.
+func (s *Sender) limitSpooledRows() float64 {
+	epochBytes, isLimited := s.spool.computeEpochBytes()
+	if !isLimited {
+		return 0
+	}
+	directionCount := 0
+	for _, memory := range s.config.Memories {
+		if memory != nil {
+			directionCount++
+		}
+	}
+	return max((float64(epochBytes)/float64(directionCount)-spooledBlockBytes)/spooledRowBytes, minSpooledRowLimit)
+}
+
 func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
 	var plans [traffic.DirectionCount]*rowpb.Plan
 	var hasOwnLoad [traffic.DirectionCount]bool
@@ -219,6 +239,7 @@ func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
 			return false
 		}
 	}
+	spooledRowLimit := s.limitSpooledRows()
 	for direction, memory := range s.config.Memories {
 		if memory == nil {
 			continue
@@ -229,9 +250,9 @@ func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
 			plan = proto.CloneOf(plan)
 			plan.FloorWeight = plan.GetBaseWeight()
 		}
-		var rowLimit float64
+		rowLimit := spooledRowLimit
 		if !hasOwnLoad[direction] {
-			rowLimit = samplerow.LimitUnplannedRows(plan, s.plannedRowCounts[direction])
+			rowLimit = min(cmp.Or(rowLimit, math.Inf(1)), samplerow.LimitUnplannedRows(plan, s.plannedRowCounts[direction]))
 		}
 		var block *samplerow.Block
 		memory.Read(sealed.Epoch, 1, func(epochs []*samples.Epoch) {
@@ -246,7 +267,7 @@ func (s *Sender) drawEpoch(sealed SealedEpoch) (isDrawn bool) {
 		if block == nil {
 			continue
 		}
-		if s.spoolBlock(sealed, block); hasOwnLoad[direction] {
+		if s.spoolBlock(sealed, block); hasOwnLoad[direction] && spooledRowLimit == 0 {
 			s.plannedRowCounts[direction] = block.Rows.Len()
 		}
 	}

@@ -66,3 +66,42 @@ func TestRowsKeepTheirCountUnderAPlanWithoutTheEdgesLoad(t *testing.T) {
 		}
 	}
 }
+
+// The flood gives 20,000 rows in each of its epochs until the spool limits them. The later ones only need more samples than that limit.
+func TestSpoolHoldsADayOfRowsOfAFlood(t *testing.T) {
+	t.Parallel()
+	const spoolBytes, firstEpoch = 70 << 20 / 4, traffic.Epoch(6)
+	random := rand.New(rand.NewPCG(1, 1))
+	flood := make([]traffic.Sample, 20_000)
+	for index := range flood {
+		flood[index] = traffic.Sample{Count: 1, Bytes: 64 + random.Uint64N(1400)}
+		flood[index].SrcPort, flood[index].DstPort, flood[index].Customer = random.Uint32N(1<<16), random.Uint32N(1<<16), random.Uint32N(1<<20)
+	}
+	memory, err := samples.NewMemory(samples.Config{}, 1, 1)
+	testkit.RequireNoError(t, err)
+	sender := New(Config{DataDirectory: t.TempDir(), SpoolBytes: spoolBytes, Logger: slog.New(slog.DiscardHandler), Memories: [traffic.DirectionCount]*samples.Memory{memory}})
+	sender.random = random
+	sender.AddPlans(&rowpb.Plans{Epoch: int64(firstEpoch), Directions: []*rowpb.Plan{{BaseWeight: 1}}})
+	minuteCount := maxMinuteCount
+	if testing.Short() {
+		minuteCount = 40
+	}
+	for epoch := firstEpoch; epoch < firstEpoch+traffic.Epoch(minuteCount)*samplerow.MinuteEpochCount; epoch++ {
+		if epoch == 180 {
+			flood = flood[:200]
+		}
+		var writer samples.Writer
+		writer.Reset(memory, epoch, 1)
+		writer.Add(flood)
+		writer.Flush(0)
+		measurement := sketch.Measurement{Epoch: epoch, Probability: 1, Totals: sketch.Totals{PacketCount: uint64(len(flood))}}
+		measurement.SampledCount = uint64(len(flood))
+		memory.Commit(measurement, 0)
+		sender.drawEpoch(SealedEpoch{Epoch: epoch})
+		memory.Trim(epoch)
+	}
+	testkit.RequireNoError(t, sender.spool.closeFile())
+	if actual := len(sender.spool.minutes); actual != minuteCount {
+		t.Errorf("the spool has %d minutes, expected %d", actual, minuteCount)
+	}
+}

@@ -58,8 +58,10 @@ type Sender struct {
 	plannedRowCounts [traffic.DirectionCount]int
 	tables           [traffic.DirectionCount]samplerow.Table
 	random           *rand.Rand
-	// isDeferred is set if the last response has deferred a minute. It belongs to the goroutine that sends.
+	// The next two fields belong to the goroutine that sends. isDeferred is set if the last response has deferred a minute.
 	isDeferred bool
+	// callBytes is the size from which a call takes no further minute.
+	callBytes int
 	// markMutex is held from the removal of verifiedEpochs until they are spooled.
 	markMutex wait.Mutex
 	// failureLog limits the records of a failed disk.
@@ -81,6 +83,7 @@ func New(config Config) *Sender {
 		config:     config,
 		spool:      &spool{directory: filepath.Join(config.DataDirectory, "rows"), maxBytes: config.SpoolBytes, minutes: map[traffic.Epoch]*spooledMinute{}},
 		phase:      samplerow.MinDrawPhase + rand.N(samplerow.MaxDrawPhase-samplerow.MinDrawPhase),
+		callBytes:  initialCallBytes,
 		drawn:      make(chan struct{}, 1),
 		planned:    make(chan struct{}, 1),
 		random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

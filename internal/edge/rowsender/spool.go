@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/rowpb"
@@ -162,6 +163,7 @@ func (s *spool) closeFileLocked() (err error) {
 }
 
 // evictMinutes deletes the oldest minutes beyond the limits. For bytes, it deletes the answered ones first.
+// Its error also reports the deletion of a pending one.
 func (s *spool) evictMinutes() (err error) {
 	var totalBytes int64
 	for _, m := range s.minutes {
@@ -174,7 +176,9 @@ func (s *spool) evictMinutes() (err error) {
 	for _, evictsPending := range []bool{false, true} {
 		for _, minute := range minutes {
 			if m := s.minutes[minute]; m != nil && (len(s.minutes) > maxMinuteCount || totalBytes > s.maxBytes && (evictsPending || m.receipts != nil)) {
-				totalBytes -= m.countBytes()
+				if totalBytes -= m.countBytes(); m.receipts == nil {
+					err = errors.Join(err, fmt.Errorf("the undelivered rows of the minute from epoch %d are deleted: the limits are %d bytes and a day", minute, s.maxBytes))
+				}
 				if delete(s.minutes, minute); minute == s.fileMinute {
 					err = errors.Join(err, s.closeFileLocked())
 				}
@@ -185,6 +189,23 @@ func (s *spool) evictMinutes() (err error) {
 		}
 	}
 	return err
+}
+
+// computeEpochBytes returns the size that further epochs must keep to, so that a day of pending minutes fits.
+// There is no limit until those take half of maxBytes, or while they are as few as on a connected edge.
+func (s *spool) computeEpochBytes() (epochBytes int64, isLimited bool) {
+	const maxConnectedMinuteCount = 2
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var pendingBytes, pendingCount int64
+	for _, m := range s.minutes {
+		if m.receipts == nil {
+			pendingBytes, pendingCount = pendingBytes+m.countBytes(), pendingCount+1
+		}
+	}
+	// Once the day is full, each minute displaces the oldest, and gets an equal share.
+	minuteBytes := min((s.maxBytes-pendingBytes)/max(maxMinuteCount-pendingCount+1, 1), s.maxBytes/maxMinuteCount)
+	return minuteBytes / int64(samplerow.MinuteEpochCount), pendingBytes >= s.maxBytes/2 && pendingCount > maxConnectedMinuteCount
 }
 
 // listDueMinutes returns the minutes that no shard has answered, or whose answer mayBeLost rejects, from the newest. It omits those that wait until after now.

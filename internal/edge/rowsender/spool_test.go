@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,7 +67,9 @@ func TestSpoolEvictsAnsweredMinutesFirst(t *testing.T) {
 		}
 	}
 	expectDueMinutes(t, s, 7, 24, 18, 6)
-	testkit.RequireNoError(t, s.addRecord(30, newRecord(1000)))
+	if err := s.addRecord(30, newRecord(1000)); err == nil || !strings.Contains(err.Error(), "minute from epoch 6 are deleted") {
+		t.Errorf("the eviction of a pending minute gives %v, expected an error that names it", err)
+	}
 	expectDueMinutes(t, openSpool(t, s.directory, 3500), 7, 30, 24, 18)
 }
 
