@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/ingestclient"
 	"github.com/rivermark/sketchmon/internal/network"
@@ -50,10 +49,8 @@ type coordinatorStream struct {
 	// channels is nil once the stream has ended.
 	channels      map[uint64]*edgeConnection
 	lastChannelID uint64
-	// urgent has pings and bundles, which precede the frames in unsent.
-	urgent      []*ingestpb.RelayFrame
-	unsent      []*ingestpb.RelayFrame
-	unsentBytes int
+	unsent        sendQueue
+	congestion
 	// deferral is set while a timer will wake the sender for the deferrable frames in unsent.
 	deferral *time.Timer
 	// pingedAt is the time of the last ping, and isAwaited is set from then until anything arrives.
@@ -83,7 +80,8 @@ func (r *relay) runStream(ctx context.Context, u *upstream) (wasAccepted bool, _
 		return false, err
 	}
 	defer socket.Close()
-	if s.connection, err = ingestclient.NewConnection(u.address, network.CountingConn{Conn: socket, SentBytes: r.metrics.sentBytes}, r.coordinatorTLS); err != nil {
+	counted := network.CountingConn{Conn: congestionConn{socket, s.recordBlockedWrite}, SentBytes: r.metrics.sentBytes}
+	if s.connection, err = ingestclient.NewConnection(u.address, counted, r.coordinatorTLS); err != nil {
 		return false, err
 	}
 	defer s.connection.Close()
@@ -180,15 +178,15 @@ func (s *coordinatorStream) countChannels() int {
 func (s *coordinatorStream) forwardMessage(channelID uint64, sealed []byte, isDeferrable bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unsentBytes+len(sealed) > maxUnsentBytes {
-		return fmt.Errorf("%d bytes wait for coordinator %s", s.unsentBytes, s.address)
+	if s.unsent.channelBytes+len(sealed) > maxUnsentBytes {
+		return fmt.Errorf("%d bytes wait for coordinator %s", s.unsent.channelBytes, s.address)
 	}
 	frame := relaylink.NewMessageFrame(channelID, sealed)
-	if !isDeferrable || s.unsentBytes >= relaylink.BatchBytes {
+	if !isDeferrable || s.unsent.channelBytes >= relaylink.BatchBytes {
 		s.queueFrame(frame)
 		return nil
 	}
-	s.unsent, s.unsentBytes = append(s.unsent, frame), s.unsentBytes+proto.Size(frame)
+	s.unsent.addChannelFrame(frame)
 	if s.deferral == nil {
 		s.deferral = time.AfterFunc(deferralDelay, func() { wait.SendSignal(s.wakeup) })
 	}
@@ -197,14 +195,14 @@ func (s *coordinatorStream) forwardMessage(channelID uint64, sealed []byte, isDe
 
 // queueFrame needs s.mutex to be held.
 func (s *coordinatorStream) queueFrame(frame *ingestpb.RelayFrame) {
-	s.unsent, s.unsentBytes = append(s.unsent, frame), s.unsentBytes+proto.Size(frame)
+	s.unsent.addChannelFrame(frame)
 	wait.SendSignal(s.wakeup)
 }
 
 func (s *coordinatorStream) sendBundle(bundle *ingestpb.RelayBundle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.urgent = append(s.urgent, &ingestpb.RelayFrame{Content: &ingestpb.RelayFrame_Bundle{Bundle: bundle}})
+	s.unsent.urgent = append(s.unsent.urgent, &ingestpb.RelayFrame{Content: &ingestpb.RelayFrame_Bundle{Bundle: bundle}})
 	wait.SendSignal(s.wakeup)
 }
 
@@ -218,7 +216,7 @@ func (s *coordinatorStream) sendPing() {
 	s.pingedAt, s.isAwaited = time.Now(), true
 	s.unansweredCount++
 	s.watchdog.Reset(silenceTimeout)
-	s.urgent = append(s.urgent, relaylink.NewPingFrame())
+	s.unsent.urgent = append(s.unsent.urgent, relaylink.NewPingFrame())
 	wait.SendSignal(s.wakeup)
 }
 
@@ -236,7 +234,7 @@ func (s *coordinatorStream) measureSilence() (silence time.Duration, isOverdue b
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isAwaited {
-		silence = time.Since(s.pingedAt)
+		silence = min(time.Since(s.pingedAt), time.Since(s.unblockedAt))
 	}
 	return silence, silence >= max(minCutOffTimeout, cutOffRoundTripCount*s.minRoundTrip)
 }
@@ -250,7 +248,7 @@ func (s *coordinatorStream) sendBatches(call ingestpb.Ingest_RelayClient) {
 		case <-s.wakeup:
 		}
 		s.mutex.Lock()
-		canWait := len(s.urgent) == 0 && s.unsentBytes < relaylink.BatchBytes
+		canWait := len(s.unsent.urgent) == 0 && s.unsent.channelBytes < relaylink.BatchBytes
 		s.mutex.Unlock()
 		if canWait {
 			wait.Sleep(s.ctx, batchDelay)
@@ -269,16 +267,11 @@ func (s *coordinatorStream) takeBatch() (frames []*ingestpb.RelayFrame) {
 		s.deferral.Stop()
 		s.deferral = nil
 	}
-	size := 0
-	takeFrames := func(queue *[]*ingestpb.RelayFrame) (takenBytes int) {
-		for ; len(*queue) > 0 && size+takenBytes < relaylink.BatchBytes; (*queue)[0], *queue = nil, (*queue)[1:] {
-			frames, takenBytes = append(frames, (*queue)[0]), takenBytes+proto.Size((*queue)[0])
-		}
-		return takenBytes
+	bulkBytes := relaylink.BatchBytes
+	if time.Since(s.congestedAt) < congestionDuration {
+		bulkBytes = congestedBulkBytes
 	}
-	size = takeFrames(&s.urgent)
-	s.unsentBytes -= takeFrames(&s.unsent)
-	if len(s.urgent)+len(s.unsent) > 0 {
+	if frames = s.unsent.takeBatch(bulkBytes); !s.unsent.isEmpty() {
 		wait.SendSignal(s.wakeup)
 	}
 	return frames

@@ -149,7 +149,7 @@ func (r *relay) checkResponsive(stream *coordinatorStream) error {
 	silence, isOverdue := stream.measureSilence()
 	isAnswering := func(other *coordinatorStream) bool {
 		_, isOverdue := other.measureSilence()
-		return !isOverdue
+		return !isOverdue || other.isCongested()
 	}
 	switch {
 	case !isOverdue:

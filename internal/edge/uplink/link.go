@@ -160,8 +160,13 @@ func (u *Uplink) openDirectStream(ctx context.Context, l *link, awaitsAcceptance
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	dialTimer := time.AfterFunc(silenceTimeout, func() { s.cancel(errSilent) })
 	defer dialTimer.Stop()
-	if s.socket, err = u.config.Dial(s.ctx, l.address); err != nil {
-		s.cancel(nil)
+	start := time.Now()
+	s.socket, err = u.config.Dial(s.ctx, l.address)
+	if u.recordDial(l, time.Since(start), err) && !awaitsAcceptance && u.waitForRelay(l) {
+		err = errRerouted
+	}
+	if err != nil {
+		s.close()
 		return nil, err
 	}
 	if s.connection, err = u.newConnection(l.address, s.socket); err == nil {

@@ -28,6 +28,9 @@ const (
 	// feedTimeout is how long an edge waits for the outcome of a feed before it asks its leader for the record's
 	// state. A relay reports a failure sooner, so this only covers one that withholds the feed.
 	feedTimeout = 5 * time.Second
+	// A dial that takes minOutageDialTime has lost a packet. Once such a route works again, the relays get relayRecoveryTimeout
+	// to reconnect, since the TLS handshakes of a whole site would fill its uplink, and keep them from that.
+	minOutageDialTime, relayRecoveryTimeout = 900 * time.Millisecond, 3 * time.Second
 	// maxFeedBytes leaves room for the frame's other fields.
 	maxFeedBytes = relaylink.MaxFrameBytes - 1<<10
 )
@@ -60,6 +63,8 @@ type relayState struct {
 type linkRoute struct {
 	// skippedUntil is as in relayState, for this link.
 	skippedUntil map[string]time.Time
+	// isUnreachable is set if the last direct dial has timed out.
+	isUnreachable bool
 	// At most one of these is set. It is open, and replaces the stream that is ending.
 	nextStream       *relayStream
 	nextDirectStream *directStream
@@ -183,6 +188,36 @@ func (u *Uplink) openPreferredRelay(l *link) *relayStream {
 		u.recordRelayFailure(l, endpoint.GetAddress(), err)
 	}
 	return nil
+}
+
+// recordDial takes the result of a direct dial of l, and reports whether it has ended an outage.
+func (u *Uplink) recordDial(l *link, duration time.Duration, err error) (hasRecovered bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	isSlow := duration >= minOutageDialTime
+	hasRecovered = err == nil && (isSlow || l.route.isUnreachable)
+	l.route.isUnreachable = err != nil && isSlow
+	return hasRecovered
+}
+
+// waitForRelay repeats for relayRecoveryTimeout the attempts on the relays that have refused l. It reports whether l.route then has a stream.
+func (u *Uplink) waitForRelay(l *link) (isOpen bool) {
+	for deadline := time.Now().Add(relayRecoveryTimeout); time.Now().Before(deadline); {
+		u.mutex.Lock()
+		clear(l.route.skippedUntil)
+		hasRelay := len(u.listPreferredRelays(l)) > 0
+		u.mutex.Unlock()
+		if !hasRelay || !wait.Sleep(l.ctx, addJitter(relayRecoveryTimeout/6)) {
+			return false
+		}
+		if stream := u.openPreferredRelay(l); stream != nil {
+			u.mutex.Lock()
+			defer u.mutex.Unlock()
+			l.route.nextStream = stream // rerouteLink sets none while l has no stream.
+			return true
+		}
+	}
+	return false
 }
 
 // recordRelayFailure makes l skip the relay at address. If the relay itself has failed, so do the other links, and those that use it leave it.

@@ -4,6 +4,7 @@ package backfill
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,13 +17,15 @@ const (
 	// CreditWindow and windowBytes limit the summaries that are granted and not yet acknowledged.
 	CreditWindow = 2048
 	windowBytes  = 16 << 20
-	// One grant is at most maxGrantCount summaries. So that an edge's live summary does not wait long behind its own
-	// backfill, it has about minGrantBytes, or up to maxGrantBytes if the last grant shows that they take less than a second.
-	maxGrantCount = 16
-	minGrantBytes = 256 << 10
-	maxGrantBytes = 2 << 20
+	// One grant is at most maxGrantCount summaries and maxGrantBytes, or one larger summary. So that live summaries do not wait long
+	// behind backfill, it has only what arrives in targetTransitTime at the rate of the last one, and at most twice that one's limit.
+	maxGrantCount     = 16
+	maxGrantBytes     = 2 << 20
+	targetTransitTime = time.Second
 	// grantTimeout returns a silent edge's credits to the window. They remain valid.
-	grantTimeout    = 3 * time.Second
+	grantTimeout = 3 * time.Second
+	// transitTimeout is how long the next grant waits for a summary of the last. The edge may have none left.
+	transitTimeout  = 30 * time.Second
 	grantInterval   = 20 * time.Millisecond
 	maxBacklogCount = 1 << 20
 	// progressTimeout is how long other edges, and history, wait for an edge whose grants store nothing.
@@ -43,9 +46,14 @@ type Account struct {
 	pendingCount int
 	// summaryBytes is the size of the last backfill summary, or 0.
 	summaryBytes int
-	// grantBytes limits the next grant if it exceeds minGrantBytes. sentBytes is the summaries since the last one.
-	grantBytes, sentBytes int
-	isQueued              bool
+	// The last grant, at grantedAt, was of grantedCount summaries, of which transitCount have not arrived.
+	grantedAt                  time.Time
+	grantedCount, transitCount int
+	// awaitedSince is the time of the last arrival, or of the first grant after it.
+	awaitedSince time.Time
+	// grantLimit is the summaries that the edge's link allows in one grant, or 0 before it is measured.
+	grantLimit int
+	isQueued   bool
 	// position follows the last epoch that was decided in the last such grant, or is 0 in a new backlog.
 	// An edge sends its oldest summary first, so that is the epoch which its next credit stores.
 	position traffic.Epoch
@@ -91,7 +99,7 @@ func (s *Scheduler) RequestCredits(a *Account, backlogCount int) {
 func (s *Scheduler) CancelRequest(a *Account) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	a.backlogCount, a.creditCount = 0, 0
+	a.backlogCount, a.creditCount, a.transitCount = 0, 0, 0
 	s.endGrant(a)
 }
 
@@ -102,8 +110,13 @@ func (s *Scheduler) ConsumeCredit(a *Account, summaryBytes int) bool {
 	if a.creditCount == 0 {
 		return false
 	}
-	a.creditCount--
-	a.summaryBytes, a.sentBytes = summaryBytes, a.sentBytes+summaryBytes
+	a.creditCount, a.summaryBytes, a.awaitedSince = a.creditCount-1, summaryBytes, s.readClock()
+	if a.transitCount == 1 {
+		transitTime := max(a.awaitedSince.Sub(a.grantedAt), time.Millisecond)
+		measuredCount := int(math.Ceil(float64(a.grantedCount) * targetTransitTime.Seconds() / transitTime.Seconds()))
+		a.grantLimit = min(measuredCount, 2*max(a.grantLimit, 1), maxGrantCount)
+	}
+	a.transitCount = max(a.transitCount-1, 0)
 	return true
 }
 
@@ -119,9 +132,6 @@ func (s *Scheduler) CompleteSummary(a *Account, epoch traffic.Epoch, isDecided b
 		a.decidedCount, a.undecidedSince = a.decidedCount+1, time.Time{}
 	}
 	if a.pendingCount--; a.pendingCount <= 0 {
-		if grantTime, isGranted := s.grantTimes[a]; isGranted {
-			a.grantBytes = int(min(float64(a.sentBytes)/max(s.readClock().Sub(grantTime), grantInterval).Seconds(), maxGrantBytes))
-		}
 		s.endGrant(a)
 	}
 }
@@ -239,16 +249,16 @@ func (s *Scheduler) checkGathering(now time.Time) bool {
 	return now.Before(s.gatheringEnd)
 }
 
-// grant gives the account up to limit credits.
+// grant gives the account up to limit credits, unless its last grant is in transit.
 func (s *Scheduler) grant(a *Account, limit int, now time.Time) {
-	count := 1
-	if a.summaryBytes > 0 {
-		count = min(max(max(a.grantBytes, minGrantBytes)/a.summaryBytes, 1), maxGrantCount)
-	}
-	if count = min(count, limit, a.backlogCount); count <= 0 {
+	count := min(max(min(a.grantLimit, maxGrantBytes/max(a.summaryBytes, 1)), 1), limit, a.backlogCount)
+	if count <= 0 || a.transitCount > 0 && now.Sub(a.awaitedSince) < transitTimeout {
 		return
 	}
-	a.backlogCount, a.grantBytes, a.sentBytes = a.backlogCount-count, 0, 0
+	if a.transitCount == 0 {
+		a.awaitedSince = now
+	}
+	a.backlogCount, a.grantedAt, a.grantedCount, a.transitCount = a.backlogCount-count, now, count, count
 	// An edge cannot accumulate credits by leaving them unused.
 	a.creditCount, a.pendingCount = min(a.creditCount+count, 4*maxGrantCount), count
 	if s.grantTimes[a] = now; a.undecidedSince.IsZero() {

@@ -203,3 +203,30 @@ func TestSilentEdgesDoNotHoldWindow(t *testing.T) {
 		t.Fatal("no credit was granted after the others' had timed out")
 	}
 }
+
+// A live summary waits behind whatever its edge was granted and has yet to send.
+func TestSlowEdgeHasOneSummaryInTransit(t *testing.T) {
+	for _, sendInterval := range []time.Duration{1500 * time.Millisecond, 3 * grantTimeout} {
+		f := newTestFleet(t)
+		edge := f.addEdges(1, 1000, 1030)[0]
+		edge.sendInterval, edge.sendTime = sendInterval, f.now.Add(sendInterval)
+		f.deliver(f.edges, 31*(sendInterval+grantInterval), func() {
+			if edge.unspentCount > 1 {
+				t.Fatalf("an edge that sends a summary in %s has %d credits, expected 1", sendInterval, edge.unspentCount)
+			}
+		})
+	}
+}
+
+func TestEdgeThatHasLostItsCreditsGetsNewOnes(t *testing.T) {
+	f := newTestFleet(t)
+	edge := f.addEdges(1, 1000, 1030)[0]
+	sendCredits := edge.SendCredits
+	edge.SendCredits = func(int) { edge.SendCredits = sendCredits }
+	for deadline := f.now.Add(transitTimeout + time.Second); edge.unspentCount == 0; f.now = f.now.Add(grantInterval) {
+		f.RequestCredits(&edge.Account, 30)
+		if f.grantCredits(f.hasSpace); f.now.After(deadline) {
+			t.Fatalf("no further credit was granted within %s", transitTimeout)
+		}
+	}
+}

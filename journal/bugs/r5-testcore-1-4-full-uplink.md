@@ -1,0 +1,20 @@
+# testcore-1 and testcore-4: a full uplink delayed live summaries, and drove edges from their relays
+
+The tester of the core found both, with an HTB class on a site's uplink.
+
+**Backfill.** Every edge got at least 256 KiB or 16 summaries, and a further grant after 3 s, so 100 edges queued minutes of backfill before their live summaries. A grant now has what arrived in a second at the rate of the last, down to one summary, and at most doubles. The rate is measured to the arrival and not to the commit, so a slow disk does not shrink it. No grant follows while the last is in transit, for up to 30 s. `TestSlowEdgeHasOneSummaryInTransit` shows it. The cost is three more round trips until an edge has its full grant.
+
+**Relays.** The relay read its own queue as a silent coordinator, and its edges then multiplied the bytes on the full link. There were four causes:
+
+| Cause | Fix |
+| --- | --- |
+| A ping waited behind rows. | Each write that has blocked and then succeeded restarts the wait for a reply. |
+| A congested link drops the pings to all coordinators, which looked like a cut after 0.9 s. | For two minutes after writes have blocked for 0.9 s, the timeout is 5 s. |
+| Bundles waited behind batches of 256 KiB and the socket's buffer, and the opening of a channel behind all backfill. | Such a relay sends batches of 8 KiB, the socket queues 16 KiB, and small frames pass those of other channels. |
+| After an outage, the TLS handshakes of the edges filled the link before the relay had connected. | An edge whose dial ends an outage tries its relays for 3 s before it starts TLS. |
+
+`TestEdgesStayOnARelayWhoseUplinkIsFull` and `TestSiteReturnsToItsRelayAfterAnOutageWithoutHandshakes` show it. The costs are a failover of 5 s on a congested link, and 3 s more after an outage if no relay returns.
+
+Remembering congestion for only 5 s failed, since rows come once a minute. Remembering every blocked write for two minutes would have slowed the failover of any site with a long round trip. Pongs between batches were not tried, because one frame can be a megabyte.
+
+At 4 kB/s, edges still left the relay in that test: gRPC queues about 96 KiB and one frame before a bundle, and an edge takes 15 s without a reply for a relay that withholds messages.
