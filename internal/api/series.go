@@ -252,10 +252,10 @@ func (s SeriesSource) BuildSeries(ctx context.Context, request SeriesRequest) (S
 		describedEnd = end
 	}
 	if len(series.Points) == 0 && emptyScopeErr != nil && (request.HasEdges == nil || !request.HasEdges()) {
-		return Series{}, emptyScopeErr
+		return Series{}, request.QualifyEmptyScope(emptyScopeErr)
 	}
 	series.Uncovered = s.Timeline.AppendUncovered(series.Uncovered, describedEnd, request.End)
-	series.Partial = series.Partial || series.Uncovered.HasExpired()
+	series.Partial = series.Partial || series.Uncovered.HasExpired() || request.AreLabelsUnconfirmed
 	series.CoveredIDs = series.FormatCoveredIDs()
 	return series, nil
 }

@@ -228,3 +228,25 @@ func TestSplitByRegionRepeatsEachKeyAndItsMark(t *testing.T) {
 		}
 	})
 }
+
+func TestScopeIsNotCalledEmptyUnderOutdatedLabels(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 12*time.Minute)
+		end := time.Now().Truncate(5 * time.Minute)
+		f.SetShardIsolated(1, true)
+		f.setLabel(catalog.LabelTarget{Edge: "sin-1", Interface: "eth0"}, "provider", "lumen")
+		reader, period := f.Shards[1][0].Client, must(url.ParseQuery("region=sin&label=provider=lumen"+formatPeriod(end.Add(-5*time.Minute), end)))
+		for _, endpoint := range endpoints {
+			if endpoint.ranks || endpoint.name == "split" {
+				continue
+			}
+			if _, err := endpoint.read(t, reader, addParameters(period, "dimension=dst_port&key=443")); !errors.Is(err, query.ErrUnavailable) {
+				t.Errorf("%s returned %v, expected %v", endpoint.name, err, query.ErrUnavailable)
+			}
+		}
+		if err := reader.ExportSamples(t.Context(), period, io.Discard); !errors.Is(err, query.ErrUnavailable) {
+			t.Errorf("the export of samples returned %v, expected %v", err, query.ErrUnavailable)
+		}
+	})
+}

@@ -189,6 +189,14 @@ func (r *Request) FinishAnswer(answer *Answer) {
 	}
 }
 
+// QualifyEmptyScope returns err, unless it states that the scope of r is empty under labels that may not be the newest.
+func (r *Request) QualifyEmptyScope(err error) error {
+	if !r.AreLabelsUnconfirmed || !errors.Is(err, ErrEmptyScope) {
+		return err
+	}
+	return fmt.Errorf("%w: this coordinator cannot confirm that it has the newest labels and names, and under its own the scope has no edge", ErrUnavailable)
+}
+
 // everyKey has all the keys of any table.
 var everyKey = traffic.KeyRange{Last: traffic.Key{Group: math.MaxUint32, Value: math.MaxUint64}}
 

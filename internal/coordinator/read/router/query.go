@@ -31,10 +31,12 @@ func (r *Router) Query(ctx context.Context, request query.Request) (*query.Answe
 	if err := r.confirmSubset(ctx, &request); err != nil {
 		return nil, err
 	}
+	read := r.querySource
 	if request.IsRange() {
-		return r.queryWholeRange(ctx, request)
+		read = r.queryWholeRange
 	}
-	return r.querySource(ctx, request)
+	answer, err := read(ctx, request)
+	return answer, request.QualifyEmptyScope(err)
 }
 
 // querySource answers a result of confirmSubset that has a time.

@@ -10,6 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
@@ -80,7 +81,7 @@ func (r *Router) ExportSamples(ctx context.Context, request query.Request, write
 		}
 	}
 	if !hasEdges && request.HasSubset() {
-		return nil, query.NewBadRequest("no edge has the requested regions and labels")
+		return nil, request.QualifyEmptyScope(errortype.Errorf(query.ErrEmptyScope, "%w: no edge has the requested regions and labels", query.ErrBadRequest))
 	}
 	// An unreachable shard that has no enrolled edge of a subset is not read, and may have a host that has joined.
 	isUnconfirmed, unmapped := answer.Coverage.IsRosterUnconfirmed || answer.MayLackJoins || request.AreLabelsUnconfirmed, answer.Coverage.UnmappedCustomers
