@@ -15,6 +15,9 @@ import (
 
 // The change has 5 MB, so the other shard stages it in chunks.
 func TestShardCopiesALargeChange(t *testing.T) {
+	if testing.Short() {
+		t.Skip("encodes and decodes 5 MB of JSON many times")
+	}
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 		testkit.RequireNoError(t, c.NewHost("edge-1").Enroll(api.NewEdge{Region: "fra"}))

@@ -30,6 +30,9 @@ func newPrefixFixture(t *testing.T) (*fixture, Range) {
 }
 
 func TestCountOfNestedPrefixesIsExact(t *testing.T) {
+	if testing.Short() {
+		t.Skip("merges 20,000 keys in each of 20 epochs")
+	}
 	f, epochs := newPrefixFixture(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10 {

@@ -41,6 +41,9 @@ func TestStepOfAnOutageAllocatesNothingForEachEdge(t *testing.T) {
 
 // A record that precedes a recovery is proved edge by edge, in the maps of a tally.
 func TestSumsOfSilentEdgesChangeNoAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("formats the gaps of 2,000 edges 80 times")
+	}
 	edges := listFleet(2000)
 	// The IDs have a hole, and some edges have no egress.
 	edges = slices.Delete(edges, 100, 110)

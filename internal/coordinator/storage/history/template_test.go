@@ -95,6 +95,9 @@ func TestCostOfAnOutageDoesNotGrowWithItsEdgesTimesItsEpochs(t *testing.T) {
 }
 
 func TestTemplatesChangeNoAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("records 800 epochs several times")
+	}
 	edges := []traffic.Edge{
 		{ID: 1, Name: "a", Region: "east"}, {ID: 2, Name: "b", Region: "west", Directions: traffic.IngressOnly},
 		{ID: 3, Name: "c", Region: "north"}, {ID: 4, Name: "d", Region: "north", Directions: traffic.IngressOnly},

@@ -102,6 +102,9 @@ func newCompactedStore(t *testing.T, featureVersion int) *testStore {
 }
 
 func TestSnapshotOfALargeCatalogHasNoLargeValueOrCommand(t *testing.T) {
+	if testing.Short() {
+		t.Skip("encodes and decodes 6 MB of JSON many times")
+	}
 	for _, featureVersion := range []int{catalog.FourthFeatureVersion, catalog.FifthFeatureVersion} {
 		s := newCompactedStore(t, featureVersion)
 		if maxBytes, _ := s.measureValues(prefixChange); (maxBytes > maxInlineChangeBytes) != (featureVersion == catalog.FourthFeatureVersion) {
