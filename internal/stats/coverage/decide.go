@@ -134,9 +134,8 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 			unknownLoadCount += counted.EdgeEpochCount - coveredEdgeEpochCount
 		}
 	}
-	isReassigned := func(gap Gap) bool { return gap.Reason == traffic.ReasonConfigurationMismatch && gap.Reasons == "" }
-	if slices.ContainsFunc(c.Degraded, isReassigned) && facts.Catalog.isUnaffectedByMaps() {
-		c.Degraded = slices.DeleteFunc(c.Degraded, isReassigned)
+	if slices.ContainsFunc(c.Degraded, Gap.hasMismatch) && facts.Catalog.isUnaffectedByMaps() {
+		c.Degraded = removeMismatches(c.Degraded)
 		c.UnlistedDegraded = slices.DeleteFunc(c.UnlistedDegraded, func(count GapCount) bool { return count.Reason == traffic.ReasonConfigurationMismatch })
 	}
 	c.Degraded = facts.appendAmendedGaps(c.Degraded, shards, options.IsRange)

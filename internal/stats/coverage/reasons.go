@@ -86,3 +86,24 @@ func (g Gap) LimitEpochs(epochCount int) Gap {
 	}
 	return g.fitReasons(g.Reasons.parse())
 }
+
+func (g Gap) hasMismatch() bool {
+	return g.Reason == traffic.ReasonConfigurationMismatch || strings.Contains(string(g.Reasons), string(traffic.ReasonConfigurationMismatch))
+}
+
+// removeMismatches returns gaps without their epochs of traffic.ReasonConfigurationMismatch. It overwrites gaps.
+func removeMismatches(gaps []Gap) []Gap {
+	kept := gaps[:0]
+	for _, gap := range gaps {
+		if gap.hasMismatch() {
+			counts := gap.CountReasons()
+			gap.EpochCount -= counts[traffic.ReasonConfigurationMismatch]
+			if delete(counts, traffic.ReasonConfigurationMismatch); len(counts) == 0 {
+				continue
+			}
+			gap = gap.fitReasons(counts)
+		}
+		kept = append(kept, gap)
+	}
+	return kept
+}

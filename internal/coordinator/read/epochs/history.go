@@ -80,7 +80,7 @@ func findLosingIDs(current *catalog.Catalog, epochs history.Range, digest uint64
 	union := roaring.New()
 	for epoch := epochs.Last; epoch >= epochs.First; {
 		schema := current.Schema(epoch)
-		if schema.Customers.Digest != digest {
+		if prescribed := schema.Customers; prescribed.Digest != digest {
 			ids := current.FindLosingIDs(epoch, digest)
 			if ids == nil {
 				return nil

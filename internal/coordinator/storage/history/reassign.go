@@ -54,7 +54,7 @@ func findCustomer(dimension traffic.Dimension, key traffic.Key) uint32 {
 // Their sum is not among the keys that were read, so the table's total bounds it.
 func (s *Snapshot) omitReassigned(t *table, p period, scope aggregate.Scope) {
 	reassigned, exists := s.reassignedPeriods[p]
-	if !exists || reassigned.losingIDs.IsEmpty() {
+	if !exists || reassigned.losingIDs.IsEmpty() || t.scopes.Packets.Total == 0 {
 		return
 	}
 	keptCount := 0
@@ -76,12 +76,18 @@ func (s *Snapshot) omitReassigned(t *table, p period, scope aggregate.Scope) {
 		Packets: interval.Estimate{Value: t.scopes.Packets.Total}, Bytes: interval.Estimate{Value: t.scopes.Bytes.Total},
 	})
 	expected := s.loadRoster(reassigned.held).Expect(scope)
-	for _, edge := range expected.Edges {
+	// An edge that is exempt from the direction can count it all the same, and the table then needs a degraded edge.
+	isExempt := func(edge traffic.Edge) bool { return !edge.HasTraffic(s.request.Direction) }
+	edges := slices.DeleteFunc(slices.Clone(expected.Edges), func(edge traffic.Edge) bool { return !t.coverage.Covered.Contains(uint32(edge.ID)) })
+	if slices.ContainsFunc(edges, func(edge traffic.Edge) bool { return !isExempt(edge) }) {
+		edges = slices.DeleteFunc(edges, isExempt)
+	}
+	for _, edge := range edges {
 		epochCount := expected.CountEpochs(edge.ID) - t.coverage.Missing[edge.ID].EpochCount - t.coverage.Degraded[edge.ID].EpochCount
 		if p.isLate() {
 			epochCount = int(t.lateEpochCounts[uint32(edge.ID)]) - t.coverage.Degraded[edge.ID].EpochCount
 		}
-		if epochCount > 0 && t.coverage.Covered.Contains(uint32(edge.ID)) {
+		if epochCount > 0 {
 			t.coverage.Degraded.Add(edge.ID, coverage.Gap{Edge: edge.Name, Reason: traffic.ReasonConfigurationMismatch, EpochCount: epochCount})
 		}
 	}
