@@ -132,6 +132,10 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	if previous := c.FindEdge(request.Name); previous != nil && !c.IsRevoked(previous) {
 		return Change{}, fmt.Errorf("%w: another edge is enrolled as %q; choose another name, or remove that edge", ErrJoinRefused, request.Name)
 	}
+	if labels, isChanged := c.mergeTokenLabels(request.Name, token); isChanged && len(labels) > traffic.MaxLabelCount {
+		return Change{}, fmt.Errorf("%w: %q would have %d labels with those of the token, and the limit is %d; remove some of the name's labels",
+			ErrJoinRefused, request.Name, len(labels), traffic.MaxLabelCount)
+	}
 	request.FirstEpoch = min(request.FirstEpoch, traffic.EpochAt(now.Add(traffic.ClockTolerance)))
 	change := c.prepareHost(request, token, Edge{Edge: traffic.Edge{Name: request.Name}, TokenHash: request.TokenHash})
 	change.UsedJoinToken = token.Name

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -128,7 +129,9 @@ func (c *Catalog) PrepareLabels(requested []LabelSet) ([]LabelSet, error) {
 			previous = c.FindLabels(set.LabelTarget)
 		}
 		merged[set.LabelTarget] = previous.Merge(set.Labels)
-		if err := merged[set.LabelTarget].Validate(); err != nil {
+		// A join under an earlier release can have left too many labels, which must stay removable.
+		isRemoval := !slices.ContainsFunc(slices.Collect(maps.Values(set.Labels)), func(value string) bool { return value != "" })
+		if err := merged[set.LabelTarget].Validate(); err != nil && !isRemoval {
 			return nil, fmt.Errorf("%w: %s: %w", ErrConflict, set.LabelTarget, err)
 		}
 	}
@@ -155,17 +158,21 @@ func (c *Catalog) checkHoldsLabels() error {
 // applyTokenLabels gives the edge with edgeName the labels in which token differs from that of the name's previous join.
 // For example, after role=cache,tier=x and an operator's rack=7, a token with role=origin leaves rack=7,role=origin.
 func (c *Catalog) applyTokenLabels(edgeName string, token JoinToken) {
-	target, baseTarget := LabelTarget{Edge: edgeName}, LabelTarget{Edge: edgeName, IsJoinBase: true}
-	base, differences := c.FindLabels(baseTarget), traffic.Labels{}
+	if labels, isChanged := c.mergeTokenLabels(edgeName, token); isChanged {
+		c.setLabels(LabelSet{LabelTarget{Edge: edgeName}, labels})
+		c.setLabels(LabelSet{LabelTarget{Edge: edgeName, IsJoinBase: true}, token.Labels})
+	}
+}
+
+// mergeTokenLabels returns the labels that applyTokenLabels would set, and whether token differs from that of the previous join.
+func (c *Catalog) mergeTokenLabels(edgeName string, token JoinToken) (_ traffic.Labels, isChanged bool) {
+	base, differences := c.FindLabels(LabelTarget{Edge: edgeName, IsJoinBase: true}), traffic.Labels{}
 	for name := range base.Merge(token.Labels) {
 		if base[name] != token.Labels[name] {
 			differences[name] = token.Labels[name]
 		}
 	}
-	if len(differences) > 0 {
-		c.setLabels(LabelSet{target, c.FindLabels(target).Merge(differences)})
-		c.setLabels(LabelSet{baseTarget, token.Labels})
-	}
+	return c.FindLabels(LabelTarget{Edge: edgeName}).Merge(differences), len(differences) > 0
 }
 
 // listEnrolledLabels returns the nonempty sets of the names that change enrolls, including those of their interfaces.

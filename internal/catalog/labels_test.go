@@ -159,3 +159,29 @@ func TestLateLabelChangeIsRefused(t *testing.T) {
 		t.Errorf("CheckOverwrite returned %v, expected ErrConflict", err)
 	}
 }
+
+func TestJoinKeepsTheLimitOfLabels(t *testing.T) {
+	newLabels := func(prefix string, count int) traffic.Labels {
+		labels := traffic.Labels{}
+		for index := range count {
+			labels[prefix+strconv.Itoa(index)] = "x"
+		}
+		return labels
+	}
+	target := LabelTarget{Edge: "fra-1"}
+	c := newLabeledCatalog(t, LabelSet{target, newLabels("own", 13)})
+	token := JoinToken{Name: "hosts", Region: "fra", TokenHash: []byte("token"), MaxJoinCount: 1, ExpiresAt: traffic.Epoch(2000).Start(), Labels: newLabels("token", 20)}
+	applyChange(t, c, Change{FirstEpoch: 500, RemovedEdges: []traffic.EdgeID{c.FindEdge(target.Edge).ID}, JoinTokens: []JoinToken{token}})
+	request := Join{JoinTokenHash: token.TokenHash, Name: target.Edge, TokenHash: []byte("edge"), FirstEpoch: 1000}
+	if _, err := c.PrepareJoin(request, request.FirstEpoch.Start()); !errors.Is(err, ErrJoinRefused) {
+		t.Errorf("a join with 33 labels returns %v, expected a refusal", err)
+	}
+	setLabels(t, c, LabelSet{target, traffic.Labels{"own0": ""}})
+	if _, err := c.PrepareJoin(request, request.FirstEpoch.Start()); err != nil {
+		t.Errorf("a join with 32 labels returns %v", err)
+	}
+	applyChange(t, c, Change{Labels: []LabelSet{{target, newLabels("own", 40)}}})
+	if setLabels(t, c, LabelSet{target, traffic.Labels{"own0": ""}}); len(c.FindLabels(target)) != 39 {
+		t.Errorf("the edge has %d labels, expected that one of 40 is removed", len(c.FindLabels(target)))
+	}
+}
