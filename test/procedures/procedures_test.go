@@ -198,7 +198,9 @@ func (w *world) restoreShards(procedure string, backups ...testcluster.Backup) {
 	})
 }
 
-func (w *world) takeBackup(shard int) testcluster.Backup { return must(w.Shards[shard][0].TakeBackup()) }
+func (w *world) takeBackup(shard int) testcluster.Backup {
+	return must(w.Shards[shard][0].TakeBackup())
+}
 
 func TestProceduresChangeNoAnswerOrListing(t *testing.T) {
 	testcluster.Run(t, func(t *testing.T) {
