@@ -16,6 +16,4 @@ Storing that amendment at the confirmation for every absent edge was rejected: n
 
 `TestRestoreMarksTheLastHourOfAnEdgeUntilItRepeatsItsAmendments`. An sFlow or NetFlow edge that had stopped shortly before the backup is marked without need.
 
-## What remains
-
-The catalog keeps only a shard's last activation. A second restore, from a later backup, therefore moves the derived marks of an edge that has not returned to that backup's last hour.
+The catalog keeps only a shard's last activation, so a second restore first dropped the marks of an edge that had not returned. They now also follow from the earlier restore's blind span (`TestSecondRestoreKeepsTheMarksOfAnEdgeThatIsGone`), unless its confirmation stated that nothing was lost.

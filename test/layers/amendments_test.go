@@ -191,19 +191,15 @@ func (f *flowFleet) assertUnmarked(reader *client.Client, epoch traffic.Epoch) {
 	}
 }
 
-// restoreBeforeAmendment amends an epoch, calls prepare, and restores backups that have the epoch and lack its amendment.
-// The epoch precedes the backups, so the recovery does not mark it.
-func (f *flowFleet) restoreBeforeAmendment(prepare func()) traffic.Epoch {
-	t, epoch := f.t, traffic.EpochAt(time.Now())
-	time.Sleep(2 * time.Minute)
+// restoreAfter takes a backup of each shard, calls prepare, and restores them.
+func (f *flowFleet) restoreAfter(prepare func()) {
+	t := f.t
 	var backups []testcluster.Backup
 	for _, nodes := range f.Shards {
 		backup, err := nodes[0].TakeBackup()
 		testkit.RequireNoError(t, err)
 		backups = append(backups, backup)
 	}
-	f.amendEpoch(epoch)
-	f.assertAmended(epoch)
 	prepare()
 	for _, backup := range backups {
 		testkit.RequireNoError(t, f.RestoreShard(backup))
@@ -215,7 +211,32 @@ func (f *flowFleet) restoreBeforeAmendment(prepare func()) traffic.Epoch {
 	time.Sleep(30 * time.Second)
 	_, err := f.Admin().ConfirmRosterWithOptions(t.Context(), api.ConfirmationOptions{})
 	testkit.RequireNoError(t, err)
+}
+
+// restoreBeforeAmendment amends an epoch, calls prepare, and restores backups that have the epoch and lack its amendment.
+// The epoch precedes the backups, so the recovery does not mark it.
+func (f *flowFleet) restoreBeforeAmendment(prepare func()) traffic.Epoch {
+	epoch := traffic.EpochAt(time.Now())
+	time.Sleep(2 * time.Minute)
+	f.restoreAfter(func() {
+		f.amendEpoch(epoch)
+		f.assertAmended(epoch)
+		prepare()
+	})
 	return epoch
+}
+
+func TestSecondRestoreKeepsTheMarksOfAnEdgeThatIsGone(t *testing.T) {
+	testkit.SkipUnlessSlowTier(t, "takes over an hour of virtual time")
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		epoch := f.restoreBeforeAmendment(f.hosts["router"].Stop)
+		time.Sleep(65 * time.Minute)
+		f.restoreAfter(func() {})
+		answer := f.query(query.Request{Layer: flows, Dimension: traffic.DstPort, Start: epoch.Start(), End: epoch.End()})
+		if gaps := answer.Coverage.Degraded; len(gaps) != 1 || gaps[0].Reason != traffic.ReasonLateEvidence {
+			t.Errorf("epoch %d has the coverage %+v, expected late_evidence", epoch, answer.Coverage)
+		}
+	})
 }
 
 func TestAmendmentOutlastsARestore(t *testing.T) {

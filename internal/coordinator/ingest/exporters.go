@@ -56,14 +56,13 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 // recordRepetition records that an edge has reached this shard since its restore, and so repeats its amendments.
 // An edge with a new data directory cannot, so all the epochs that they may have concerned are amended.
 func (s *Server) recordRepetition(ctx context.Context, id traffic.EdgeID, hasNewDirectory bool) error {
-	state := s.config.Store.State()
-	if !state.AwaitsRepetition(id) {
+	spans, generation := s.config.Store.State().ListUnrepeatedSpans(id)
+	if len(spans) == 0 {
 		return nil
 	}
-	span, generation := state.FindRestoredSpan()
 	blob, err := s.config.Store.ReadBlob(store.FormatRepetitionBlobName(id))
 	if err == nil && hasNewDirectory {
-		err = s.config.Roster.AmendEpochs(ctx, id, traffic.EpochSpans{span})
+		err = s.config.Roster.AmendEpochs(ctx, id, spans)
 	}
 	if err != nil {
 		return err

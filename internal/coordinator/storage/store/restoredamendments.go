@@ -78,39 +78,54 @@ func (a *amendingEdges) restore(db *pebble.DB, shard int) error {
 	return nil
 }
 
-// FindRestoredSpan returns the epochs whose amendments the shard's last restore may have lost, and the generation
-// that it has begun. That is 0 without such a restore. While the first shard survives, its catalog has them all.
-func (s *State) FindRestoredSpan() (_ traffic.EpochSpan, generation uint64) {
+// findRestore returns the shard's last activation if that may have lost amendments, or else the zero value.
+// While the first shard survives, its catalog has them all.
+func (s *State) findRestore() catalog.ShardActivation {
 	recoveries := s.Catalog.Recoveries()
 	own, first := recoveries.FindActivation(s.amending.shard), recoveries.FindActivation(catalog.FirstShard)
-	// A generation is a Unix time in nanoseconds.
-	if own.Generation == 0 || first.Generation == 0 || s.amending.shard != catalog.FirstShard && traffic.EpochAt(time.Unix(0, int64(first.Generation))) < own.LostEpoch {
-		return traffic.EpochSpan{}, 0
+	if s.amending.shard != catalog.FirstShard && convertGeneration(first.Generation) < own.LostEpoch {
+		return catalog.ShardActivation{}
 	}
-	return traffic.EpochSpan{First: own.LostEpoch - maxAmendedEpochCount, End: own.LostEpoch + 1}, own.Generation
+	return own
 }
 
-// AwaitsRepetition reports whether an edge of this shard has yet to repeat its amendments within FindRestoredSpan.
-func (s *State) AwaitsRepetition(id traffic.EdgeID) bool {
-	span, generation := s.FindRestoredSpan()
-	if repeated, isAmending := s.amending.generations[id]; !isAmending || repeated >= generation {
-		return false
-	}
-	records := s.Catalog.ListRecordsUntil(id, span.End-1)
-	return len(records) > 0 && records[0].Shard == s.amending.shard
+// convertGeneration returns the epoch of a generation, which is a Unix time in nanoseconds.
+func convertGeneration(generation uint64) traffic.Epoch {
+	return traffic.EpochAt(time.Unix(0, int64(generation)))
 }
 
-// listUnrepeatedAmendments returns the part of FindRestoredSpan within period, for each edge that AwaitsRepetition.
-func (s *State) listUnrepeatedAmendments(period traffic.EpochSpan) catalog.Amendments {
-	span, _ := s.FindRestoredSpan()
-	spans := traffic.EpochSpans{}.Add(span).Clip(period)
-	if len(spans) == 0 {
+// ListUnrepeatedSpans returns the epochs whose amendments an edge of this shard has yet to repeat, and the generation that awaits them.
+func (s *State) ListUnrepeatedSpans(id traffic.EdgeID) (spans traffic.EpochSpans, generation uint64) {
+	restore := s.findRestore()
+	repeated, isAmending := s.amending.generations[id]
+	if !isAmending || repeated >= restore.Generation {
+		return nil, 0
+	}
+	if records := s.Catalog.ListRecordsUntil(id, restore.LostEpoch); len(records) == 0 || records[0].Shard != s.amending.shard {
+		return nil, 0
+	}
+	lostEpochs := []traffic.Epoch{restore.LostEpoch}
+	// Only their blind spans remain of the earlier restores.
+	for _, blind := range s.Catalog.Recoveries().BlindSpans {
+		if len(blind.Regions) == 0 && convertGeneration(repeated) < blind.FirstEpoch && blind.EndEpoch <= restore.LostEpoch {
+			lostEpochs = append(lostEpochs, blind.FirstEpoch)
+		}
+	}
+	for _, epoch := range lostEpochs {
+		spans = spans.Add(traffic.EpochSpan{First: epoch - maxAmendedEpochCount, End: epoch + 1})
+	}
+	return spans, restore.Generation
+}
+
+// listUnrepeatedAmendments returns the part of ListUnrepeatedSpans within period, for each edge.
+func (s *State) listUnrepeatedAmendments(period traffic.EpochSpan) (listed catalog.Amendments) {
+	if restore := s.findRestore(); restore.Generation == 0 || period.First > restore.LostEpoch {
 		return nil
 	}
-	listed := catalog.Amendments{}
+	listed = catalog.Amendments{}
 	for id := range s.amending.generations {
-		if s.AwaitsRepetition(id) {
-			listed[id] = spans
+		if spans, _ := s.ListUnrepeatedSpans(id); len(spans.Clip(period)) > 0 {
+			listed[id] = spans.Clip(period)
 		}
 	}
 	return listed
