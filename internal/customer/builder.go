@@ -21,7 +21,7 @@ const (
 	// MaxPrefixCount limits the rows.
 	MaxPrefixCount = 5_000_000
 	MaxNameBytes   = 255
-	// MaxEncodedBytes limits what an edge downloads, which has the names of all earlier maps too.
+	// MaxEncodedBytes limits a map, which has the names of all earlier maps too, and what an edge downloads.
 	MaxEncodedBytes = 512 << 20
 	// maxRowBytes is the longest encoding of a row.
 	maxRowBytes = 28
@@ -149,13 +149,13 @@ func (b *Builder) addPrefixRow(prefix netip.Prefix, ports portRange, protocol ui
 	return b.storeRow(key, id)
 }
 
-// buildWithinLimit is Build, unless the result could exceed MaxEncodedBytes.
-func (b *Builder) buildWithinLimit() (*Map, error) {
+// buildWithinLimit is Build, unless the result adds a name to previous and could exceed MaxEncodedBytes.
+func (b *Builder) buildWithinLimit(previous *Map) (*Map, error) {
 	nameBytes := len(b.names)
 	for _, name := range b.names {
 		nameBytes += len(name)
 	}
-	if limit := MaxEncodedBytes - 2 - maxRowBytes*len(b.rows); nameBytes > limit {
+	if limit := MaxEncodedBytes - 2 - maxRowBytes*len(b.rows); nameBytes > limit && len(b.names) > previous.NameCount() {
 		return nil, fmt.Errorf("the %d customer names of this map and of all earlier ones take %d bytes, and the limit beside %d rows is %d",
 			len(b.names), nameBytes, len(b.rows), limit)
 	}

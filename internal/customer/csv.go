@@ -48,7 +48,7 @@ func ReadCSV(input io.Reader, previous *Map, ignoredColumns ...string) (*Map, er
 	if err := csvFormat.IgnoreColumns(ignoredColumns).Read(input, builder.addRow); err != nil {
 		return nil, err
 	}
-	return builder.buildWithinLimit()
+	return builder.buildWithinLimit(previous)
 }
 
 // ReadCSVFile is ReadCSV for the file at path.
@@ -57,7 +57,7 @@ func ReadCSVFile(path string, previous *Map, ignoredColumns ...string) (*Map, er
 	if err := csvFormat.IgnoreColumns(ignoredColumns).ReadFile(path, builder.addRow); err != nil {
 		return nil, err
 	}
-	return builder.buildWithinLimit()
+	return builder.buildWithinLimit(previous)
 }
 
 func (b *Builder) addRow(row *csvtable.Row) error {

@@ -10,11 +10,11 @@ func (m *Map) listRows() []row {
 		return nil
 	}
 	// The rows follow the version, the names with their lengths, and the terminator.
-	offset := 2
-	for _, name := range m.names {
-		offset += 1 + len(name)
+	encoded, offset := SelectEdgePart(m.encoded), 1
+	for encoded[offset] != 0 {
+		offset += 1 + int(encoded[offset])
 	}
-	rows, _ := decodeRows(m.encoded[offset:], len(m.names)) // A Map's encoding is valid.
+	rows, _ := decodeRows(encoded[offset+1:], len(m.names)) // A Map's encoding is valid.
 	return rows
 }
 

@@ -80,8 +80,15 @@ func newMap(rows []row, encoded []byte) *Map {
 
 // Decode is the inverse of Map.Encode. It does not retain encoded.
 func Decode(encoded []byte) (*Map, error) {
-	dictionary := NewBuilder(nil)
-	rows, err := decode(encoded, func(name []byte) bool {
+	edgePart, droppedNames := splitParts(encoded)
+	whole, dictionary := encoded, NewBuilder(nil)
+	if droppedNames != nil {
+		var err error
+		if whole, err = joinParts(edgePart, droppedNames); err != nil {
+			return nil, err
+		}
+	}
+	rows, err := decode(whole, func(name []byte) bool {
 		if dictionary.ids[string(name)] != 0 || string(name) == NoneName {
 			return false
 		}
@@ -92,14 +99,14 @@ func Decode(encoded []byte) (*Map, error) {
 		return nil, err
 	}
 	dictionary.normalizeStoredNames()
-	m := newMap(rows, encoded)
+	m := newMap(rows, edgePart)
 	m.names = dictionary.names
 	m.ids = dictionary.ids
 	m.encoded = slices.Clone(encoded)
 	return m, nil
 }
 
-// DecodeForEdge is Decode for an edge, which needs only lookups and the digest. The Map has no
+// DecodeForEdge is Decode for a result of SelectEdgePart on an edge, which needs only lookups and the digest. The Map has no
 // dictionary and no encoding, which take most of its memory. LookupName needs indexesNames.
 func DecodeForEdge(encoded []byte, indexesNames bool) (*Map, error) {
 	var names []string

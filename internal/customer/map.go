@@ -76,7 +76,7 @@ func (m *Map) MayOwnUndecided(id uint32) bool {
 }
 
 // HasProtocols reports whether a row has a protocol, which needs feature version 2. m must be from a Builder or from Decode.
-func (m *Map) HasProtocols() bool { return m != nil && m.encoded[0] == protocolVersion }
+func (m *Map) HasProtocols() bool { return m != nil && SelectEdgePart(m.encoded)[0] == protocolVersion }
 
 // LookupName returns the ID of the customer with exactly that name, and whether it has a row. It
 // does not allocate. m must be from DecodeForEdge with indexesNames.

@@ -62,7 +62,9 @@ func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger
 		err = s.loadMaps(s.configuration, func(uint64, []byte) ([]byte, error) { return nil, fs.ErrNotExist })
 	}
 	if errors.Is(err, fs.ErrNotExist) && s.configuration == nil {
-		s.lastMap = cache.loadNewestStored()
+		if s.lastMap = cache.loadNewestStored(); s.lastMap == nil {
+			logger.Info("the edge has no configuration yet; it counts no customer until it reaches a coordinator")
+		}
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the stored configuration is unreadable; waiting for a coordinator's", "error", err)
 	}

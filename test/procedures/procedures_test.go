@@ -203,6 +203,9 @@ func (w *world) takeBackup(shard int) testcluster.Backup {
 }
 
 func TestProceduresChangeNoAnswerOrListing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("history records 33 days, which takes minutes under the race detector")
+	}
 	testcluster.Run(t, func(t *testing.T) {
 		w := startAgedWorld(t)
 		for _, parameters := range w.queries {

@@ -48,7 +48,7 @@ func (c *customerMapCache) loadPatch(source *store.Store, baseDigest, digest uin
 		return patch
 	}
 	// A base that is unreadable, or was stored in part, only leaves the whole map to send.
-	if base, err := source.ReadCustomerMap(baseDigest); err == nil && customer.ComputeDigest(base) == baseDigest {
+	if base, err := readEdgePart(source, baseDigest); err == nil && customer.ComputeDigest(base) == baseDigest {
 		if patch = customer.CreatePatch(base, target); len(patch) > len(target)/2 {
 			patch = nil
 		}
@@ -60,6 +60,15 @@ func (c *customerMapCache) loadPatch(source *store.Store, baseDigest, digest uin
 	return patch
 }
 
+// readEdgePart returns what an edge downloads of the map with digest, and retains no other part.
+func readEdgePart(source *store.Store, digest uint64) ([]byte, error) {
+	encoded, err := source.ReadCustomerMap(digest)
+	if edgePart := customer.SelectEdgePart(encoded); len(edgePart) < len(encoded) {
+		return slices.Clone(edgePart), err
+	}
+	return encoded, err
+}
+
 func (c *customerMapCache) loadMap(source *store.Store, digest uint64) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -68,7 +77,7 @@ func (c *customerMapCache) loadMap(source *store.Store, digest uint64) ([]byte, 
 			return entry.encoded, nil
 		}
 	}
-	encoded, err := source.ReadCustomerMap(digest)
+	encoded, err := readEdgePart(source, digest)
 	if err == nil {
 		c.recent[1] = c.recent[0]
 		c.recent[0].digest = digest

@@ -82,6 +82,12 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	if err != nil {
 		return api.CustomerMapChange{}, fmt.Errorf("%w: customer map: %w", query.ErrBadRequest, err)
 	}
+	if current.FeatureVersion() >= catalog.FifthFeatureVersion {
+		next = next.SplitDroppedNames()
+	}
+	if size := len(customer.SelectEdgePart(next.Encode())); size > customer.MaxEncodedBytes {
+		return api.CustomerMapChange{}, fmt.Errorf("%w: the customer map takes %d bytes, and an edge downloads at most %d", query.ErrBadRequest, size, customer.MaxEncodedBytes)
+	}
 	reply := describeDifference(previous, next)
 	if request.IsDryRun || !request.IsConfirmed {
 		reply.ConfirmationReason, err = a.findConfirmationReason(ctx, current, reply, previous)
@@ -118,7 +124,7 @@ func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.Customers
 		if request.FirstEpoch != nil {
 			return current.PrepareBackdatedMap(described, traffic.Epoch(*request.FirstEpoch))
 		}
-		readyTime := a.clock.ReadClock().Add(estimateDistributionTime(current, len(encoded)))
+		readyTime := a.clock.ReadClock().Add(estimateDistributionTime(current, len(customer.SelectEdgePart(encoded))))
 		return current.PrepareCustomerMap(described, traffic.EpochAt(readyTime)+1), nil
 	})
 }
