@@ -25,6 +25,14 @@ func IsNearBoundary(now time.Time) bool {
 	return traffic.EpochAt(now.Add(before)) != traffic.EpochAt(now.Add(-after))
 }
 
+// isBackfillPaused is IsNearBoundary, with a longer span for an edge on a slow link. Edges that share that link then
+// have sent their grants before the boundary, and have it for their live summaries after that.
+func (s *Server) isBackfillPaused(isSlow bool) bool {
+	const before, after = 2500 * time.Millisecond, 3500 * time.Millisecond
+	now := s.config.Now()
+	return IsNearBoundary(now) || isSlow && traffic.EpochAt(now.Add(before)) != traffic.EpochAt(now.Add(-after))
+}
+
 // hasBackfillSpace reports whether state can take more of span. It counts only the summaries that history and retention
 // can delete without more of span, so a pause always ends.
 func hasBackfillSpace(state *store.State, span backfill.Span, current traffic.Epoch, retainedCount int) bool {

@@ -142,7 +142,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	workers.Go(func() { s.admission.live.run(ctx) })
 	workers.Go(func() { s.admission.backfill.run(ctx) })
-	workers.Go(func() { s.Backfill.Run(ctx, func() bool { return IsNearBoundary(s.config.Now()) }, s.hasBackfillSpace) })
+	workers.Go(func() { s.Backfill.Run(ctx, s.isBackfillPaused, s.hasBackfillSpace) })
 	workers.Go(func() { s.admission.watchDisks(ctx) })
 	workers.Go(func() { s.followReplica(ctx) })
 	return edgerpc.Serve(ctx, countingListener{limitListener(listener), s.metrics}, s.config.TLS, map[string]edgerpc.Method{

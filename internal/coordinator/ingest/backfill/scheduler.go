@@ -22,6 +22,8 @@ const (
 	maxGrantCount     = 16
 	maxGrantBytes     = 2 << 20
 	targetTransitTime = time.Second
+	// An account is slow for slowDuration after its summaries have taken targetTransitTime each, or until it has the largest grant.
+	slowDuration = time.Minute
 	// grantTimeout returns a silent edge's credits to the window. They remain valid.
 	grantTimeout = 3 * time.Second
 	// transitTimeout is how long the next grant waits for a summary of the last. The edge may have none left.
@@ -53,7 +55,9 @@ type Account struct {
 	awaitedSince time.Time
 	// grantLimit is the summaries that the edge's link allows in one grant, or 0 before it is measured.
 	grantLimit int
-	isQueued   bool
+	// slowUntil is the end of slowDuration, or zero.
+	slowUntil time.Time
+	isQueued  bool
 	// position follows the last epoch that was decided in the last such grant, or is 0 in a new backlog.
 	// An edge sends its oldest summary first, so that is the epoch which its next credit stores.
 	position traffic.Epoch
@@ -115,6 +119,11 @@ func (s *Scheduler) ConsumeCredit(a *Account, summaryBytes int) bool {
 		transitTime := max(a.awaitedSince.Sub(a.grantedAt), time.Millisecond)
 		measuredCount := int(math.Ceil(float64(a.grantedCount) * targetTransitTime.Seconds() / transitTime.Seconds()))
 		a.grantLimit = min(measuredCount, 2*max(a.grantLimit, 1), maxGrantCount)
+		if measuredCount == 1 {
+			a.slowUntil = a.awaitedSince.Add(slowDuration)
+		} else if a.grantLimit == maxGrantCount {
+			a.slowUntil = time.Time{}
+		}
 	}
 	a.transitCount = max(a.transitCount-1, 0)
 	return true
@@ -176,8 +185,9 @@ func (s *Scheduler) ListSpans() (spans []Span) {
 	return spans
 }
 
-// Run grants credits until ctx ends, except while isPaused. hasSpace reports whether the store can take more of a Span.
-func (s *Scheduler) Run(ctx context.Context, isPaused func() bool, hasSpace func(Span) bool) {
+// Run grants credits until ctx ends, except while isPaused, whose argument is set for edges on slow links.
+// hasSpace reports whether the store can take more of a Span.
+func (s *Scheduler) Run(ctx context.Context, isPaused func(isSlow bool) bool, hasSpace func(Span) bool) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -185,7 +195,7 @@ func (s *Scheduler) Run(ctx context.Context, isPaused func() bool, hasSpace func
 		case <-s.hasWork:
 		}
 		for isBusy := true; isBusy && wait.Sleep(ctx, grantInterval); {
-			isBusy = isPaused() || s.grantCredits(hasSpace)
+			isBusy = isPaused(false) || s.grantCredits(hasSpace, isPaused(true))
 		}
 	}
 }
@@ -201,7 +211,7 @@ func (w *window) spend(a *Account) {
 }
 
 // grantCredits fills the window, and reports whether a request or a grant remains.
-func (s *Scheduler) grantCredits(hasSpace func(Span) bool) (isBusy bool) {
+func (s *Scheduler) grantCredits(hasSpace func(Span) bool, skipsSlowAccounts bool) (isBusy bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.readClock()
@@ -222,7 +232,8 @@ func (s *Scheduler) grantCredits(hasSpace func(Span) bool) (isBusy bool) {
 	}
 	grantEach := func(isSelected func(*Account) bool) {
 		s.queue = slices.DeleteFunc(s.queue, func(a *Account) bool {
-			if whole.isOpen() && isSelected(a) && (!isGathering || a.decidedCount < minStride) {
+			isSkipped := skipsSlowAccounts && now.Before(a.slowUntil)
+			if whole.isOpen() && !isSkipped && isSelected(a) && (!isGathering || a.decidedCount < minStride) {
 				s.grant(a, groups.limitGrant(a, now), now)
 				whole.spend(a)
 				priority.spend(a)

@@ -27,10 +27,11 @@ type testEdge struct {
 // testFleet runs a Scheduler in steps of grantInterval.
 type testFleet struct {
 	*Scheduler
-	t        *testing.T
-	now      time.Time
-	edges    []*testEdge
-	hasSpace func(Span) bool
+	t                 *testing.T
+	now               time.Time
+	edges             []*testEdge
+	hasSpace          func(Span) bool
+	skipsSlowAccounts bool
 }
 
 func newTestFleet(t *testing.T) *testFleet {
@@ -57,8 +58,8 @@ func (f *testFleet) step() {
 			f.RequestCredits(&edge.Account, int(edge.end-edge.next))
 		}
 	}
-	f.grantCredits(f.hasSpace)
-	f.grantCredits(f.hasSpace)
+	f.grantCredits(f.hasSpace, f.skipsSlowAccounts)
+	f.grantCredits(f.hasSpace, f.skipsSlowAccounts)
 	pendingCount := 0
 	for _, edge := range f.edges {
 		if pendingCount += edge.pendingCount; edge.pendingCount > max(maxGrantBytes/edge.summaryBytes, 1) {
@@ -225,8 +226,25 @@ func TestEdgeThatHasLostItsCreditsGetsNewOnes(t *testing.T) {
 	edge.SendCredits = func(int) { edge.SendCredits = sendCredits }
 	for deadline := f.now.Add(transitTimeout + time.Second); edge.unspentCount == 0; f.now = f.now.Add(grantInterval) {
 		f.RequestCredits(&edge.Account, 30)
-		if f.grantCredits(f.hasSpace); f.now.After(deadline) {
+		if f.grantCredits(f.hasSpace, f.skipsSlowAccounts); f.now.After(deadline) {
 			t.Fatalf("no further credit was granted within %s", transitTimeout)
 		}
 	}
+}
+
+func TestOnlySlowEdgesGetTheLongerPause(t *testing.T) {
+	f := newTestFleet(t)
+	edges := f.addEdges(2, 1000, 1100)
+	slow := edges[0]
+	slow.sendTime = f.now.Add(2 * targetTransitTime)
+	f.skipsSlowAccounts = true
+	f.deliver(edges[1:], time.Second, func() {})
+	for range 5 * time.Second / grantInterval {
+		f.step()
+	}
+	if slow.next != 1001 {
+		t.Errorf("the slow edge is at epoch %d, expected only the summary that shows its link", slow.next)
+	}
+	f.skipsSlowAccounts = false
+	f.deliver(edges, time.Second, func() {})
 }
