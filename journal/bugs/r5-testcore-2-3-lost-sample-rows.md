@@ -9,3 +9,5 @@ The tester of the core found both.
 Client sockets also have `TCP_NOTSENT_LOWAT` of 16 KiB, so that a live summary does not wait behind rows in the kernel.
 
 **J8 stays open.** A restore loses the hinted rows of a host that has left, like that host's summaries since the backup. The host is gone and the owning shard was unreachable, so the restored shard had the only copy. Refusing the hint would lose the rows in every case. The scenario `rows/limit-restore-loses-hinted-rows` shows that the answer is marked.
+
+**A plan without a table was not stored.** The tester noted that from the code. Without the dimension `customer`, an edge that restarted in an outage drew no rows, and lost those older than its sample memory. Such a plan is now stored once an hour. `TestPlanWithoutATableOutlastsARestart` shows it.

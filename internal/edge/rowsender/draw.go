@@ -24,8 +24,9 @@ const (
 	// maxPlanCount exceeds the plans that arrive between an epoch's own and its draw.
 	maxPlanCount = 4
 	// maxRiseAge is the distance in epochs from which a plan's risen customers no longer apply.
-	maxRiseAge   = samplerow.MinuteEpochCount
-	fetchTimeout = time.Second
+	maxRiseAge        = samplerow.MinuteEpochCount
+	fetchTimeout      = time.Second
+	planStoreInterval = time.Hour
 	// A smaller block is compressed only when its minute is sent.
 	minCompressedRowCount = 384
 	// A spooled block takes at most about spooledBlockBytes, and spooledRowBytes for each row.
@@ -124,9 +125,13 @@ func (s *Sender) isReadyToDraw(epoch traffic.Epoch) bool {
 }
 
 // fetchTables replaces each table that the newest plan does not name. After a failure, the earlier one serves.
+// It stores a plan with each table, and one without a table after each planStoreInterval.
 func (s *Sender) fetchTables(ctx context.Context) {
 	for direction, memory := range s.config.Memories {
 		plan, _ := s.selectPlan(traffic.EpochAt(s.config.Now()), traffic.Direction(direction))
+		if memory != nil && plan != nil && plan.GetTableId() == 0 && s.tables[direction].ID == 0 && time.Since(s.planStoreTimes[direction]) >= planStoreInterval {
+			s.storePlan(traffic.Direction(direction), plan, &rowpb.Table{})
+		}
 		if memory == nil || plan.GetTableId() == 0 || plan.GetTableId() == s.tables[direction].ID {
 			continue
 		}
@@ -150,6 +155,7 @@ func (s *Sender) formatPlanPath(direction traffic.Direction) string {
 
 // storePlan writes a plan and its table, for a run that starts without a coordinator.
 func (s *Sender) storePlan(direction traffic.Direction, plan *rowpb.Plan, table *rowpb.Table) {
+	s.planStoreTimes[direction] = time.Now()
 	err := os.MkdirAll(s.spool.directory, 0o700)
 	if err == nil {
 		err = os.WriteFile(s.formatPlanPath(direction), appendRecord(appendRecord(nil, plan), table), 0o600)
@@ -164,7 +170,9 @@ func (s *Sender) loadPlan() {
 		data, _ := os.ReadFile(s.formatPlanPath(traffic.Direction(direction)))
 		plan, message := &rowpb.Plan{}, &rowpb.Table{}
 		data, isPlanStored := cutRecord(data, plan)
-		if _, hasTable := cutRecord(data, message); isPlanStored && hasTable {
+		if _, hasTable := cutRecord(data, message); isPlanStored && plan.GetTableId() == 0 {
+			stored.Directions[direction] = plan
+		} else if isPlanStored && hasTable {
 			stored.Directions[direction] = plan
 			s.tables[direction], _ = samplerow.DecodeTable(message) // After an error it is the empty table.
 		}

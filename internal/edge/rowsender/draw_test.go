@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/samples"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
@@ -103,5 +104,19 @@ func TestSpoolHoldsADayOfRowsOfAFlood(t *testing.T) {
 	testkit.RequireNoError(t, sender.spool.closeFile())
 	if actual := len(sender.spool.minutes); actual != minuteCount {
 		t.Errorf("the spool has %d minutes, expected %d", actual, minuteCount)
+	}
+}
+
+// A cluster without the dimension customer has no table.
+func TestPlanWithoutATableOutlastsARestart(t *testing.T) {
+	memory, err := samples.NewMemory(samples.Config{}, 1, 1)
+	testkit.RequireNoError(t, err)
+	config := Config{DataDirectory: t.TempDir(), Now: time.Now, Logger: slog.New(slog.DiscardHandler), Memories: [traffic.DirectionCount]*samples.Memory{memory}}
+	first, second := New(config), New(config)
+	first.AddPlans(&rowpb.Plans{Epoch: 6, Directions: []*rowpb.Plan{{BaseWeight: 7}}})
+	first.fetchTables(t.Context())
+	second.loadPlan()
+	if plan, _ := second.selectPlan(7, traffic.Ingress); plan.GetBaseWeight() != 7 {
+		t.Errorf("the plan after a restart is %v, expected the base weight 7", plan)
 	}
 }

@@ -54,9 +54,10 @@ type Sender struct {
 	planned chan struct{}
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// The next three fields belong to the goroutine that draws. plannedRowCounts has the rows of the last epoch whose plan had this edge's load.
+	// The next four fields belong to the goroutine that draws. plannedRowCounts has the rows of the last epoch whose plan had this edge's load.
 	plannedRowCounts [traffic.DirectionCount]int
 	tables           [traffic.DirectionCount]samplerow.Table
+	planStoreTimes   [traffic.DirectionCount]time.Time
 	random           *rand.Rand
 	// The next two fields belong to the goroutine that sends. isDeferred is set if the last response has deferred a minute.
 	isDeferred bool
