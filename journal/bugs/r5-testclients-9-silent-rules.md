@@ -16,4 +16,6 @@ For alerts-9, my first fix gave an error for every such flood. The catalog dates
 
 **What I left.** For operator-8, the suggestion was to send an edge only the queries that it decodes. Edges of 0.4 and 0.5 announce the same capability, so that would take the windows on `ttl` from every edge of 0.5. An edge of 0.4 therefore still drops its queries, and the rules have an error. For alerts-17, an error on every wide upper bound would be permanent for an idle key with a low threshold.
 
-**Cost.** A rule has a lasting error while over four edges of its scope lack one of its fields.
+My first fix gave a lasting error to a rule with over four such edges, however idle, since only four are queried singly. Their sum is now the scope's total less the pull's (`TestEdgesThatLackAFieldAreAnErrorOnlyIfTheirTotalCouldFireTheRule`).
+
+**Cost.** A rule has a lasting error while the edges that lack one of its fields together exceed its threshold.

@@ -199,6 +199,9 @@ func TestEveryRuleHasTheOraclesStateOrAnError(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && name != "the carrier stops" {
+				t.Skip("each scenario evaluates 56 rules for several minutes")
+			}
 			runParallel(t, func(t *testing.T) { scenario(startMatrix(t)) })
 		})
 	}

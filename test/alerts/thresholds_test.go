@@ -273,3 +273,30 @@ func TestDryRunReadsTheRowsOfARestartedEdge(t *testing.T) {
 		}
 	})
 }
+
+func TestEdgesThatLackAFieldAreAnErrorOnlyIfTheirTotalCouldFireTheRule(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		names := []string{"fra-1", "fra-2", "fra-3", "fra-4", "fra-5", "fra-6"}
+		f := startFleet(t, testcluster.Options{}, names...)
+		for _, name := range names[1:] {
+			f.hosts[name].Stop()
+			f.hosts[name].Unobserved = traffic.FieldSet(0).With(traffic.DstAddr)
+			f.hosts[name].Start()
+		}
+		time.Sleep(30 * time.Second)
+		fleetRule := newRule("Fleet", "", "")
+		fleetRule.Dimension = traffic.DstAddr
+		groupRule := fleetRule
+		groupRule.Name, groupRule.By = "Regions", "region"
+		f.scheduleFlood("fra-1", 100)
+		f.setRules(fleetRule, groupRule)
+		f.expectLateErrors()
+		f.scheduleFlood("fra-2", 100)
+		time.Sleep(30 * time.Second)
+		for name, evaluation := range f.readState().Evaluations {
+			if !strings.Contains(evaluation.Error, "does not observe all of dst_addr") {
+				t.Errorf("rule %s has the error %q, expected one about dst_addr", name, evaluation.Error)
+			}
+		}
+	})
+}

@@ -54,6 +54,8 @@ type source interface {
 	isInterrupted(Alert) bool
 	// readEdgeLimit returns the most that an edge adds to a key: the largest count in its table, or without one its pushed total.
 	readEdgeLimit(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error)
+	// readScopeTotal returns the total count of the scope's summaries of epoch, or infinity if that is unknown.
+	readScopeTotal(ctx context.Context, epoch traffic.Epoch) float64
 	// readEdgeLoad returns the total count of edge in epoch or, if it has no summary of that, its last one. It returns infinity if that is unknown.
 	readEdgeLoad(ctx context.Context, edge string, epoch traffic.Epoch) float64
 	// isEdgeCovered reports whether edge is covered in epoch itself, which a mean of flows does not show.

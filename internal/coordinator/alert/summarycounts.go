@@ -132,7 +132,7 @@ func (e evaluator) mayLackFlood(ctx context.Context, answer *query.Answer, gaps 
 		}
 	}
 	if len(gaps) > maxEdgeTotalCount {
-		return true
+		return e.rule.convertToRate(count+e.source.readScopeTotal(ctx, answer.Epoch)-answer.Total) > above
 	}
 	for _, gap := range gaps {
 		total, err := e.source.readEdgeLimit(ctx, gap.Edge, answer.Epoch)

@@ -176,6 +176,16 @@ func (q ruleQuerier) queryEdgeTotal(ctx context.Context, edge string, epoch traf
 	return q.pushed.Query(ctx, request)
 }
 
+func (q ruleQuerier) readScopeTotal(ctx context.Context, epoch traffic.Epoch) float64 {
+	request := newCoverageRequest(q.rule.newRequest(nil), q.manager.Cluster.ReadCatalog().Schema(epoch).SketchSchema())
+	request.Epoch, request.Measure = &epoch, q.rule.Unit.Measure()
+	answer, err := q.pushed.Query(ctx, request)
+	if err != nil || answer.Coverage.LacksShard() || answer.IsPulled {
+		return math.Inf(1)
+	}
+	return cmp.Or(answer.Total, math.Inf(1))
+}
+
 func (q ruleQuerier) readEdgeLoad(ctx context.Context, edge string, epoch traffic.Epoch) float64 {
 	answer, err := q.queryEdgeTotal(ctx, edge, epoch)
 	// The load of an edge with any other gap can be from a part of an epoch.
