@@ -16,4 +16,4 @@ While a bridge, an XDP program or an earlier TCX program can take packets, an un
 
 ## What remains
 
-A driver that refreshes its counters every 2 s differs by up to 20% in healthy epochs. Adding that to every key would make the bounds useless, so such a driver keeps the old rule (`TestLimitAuditMissesLargeBurstWithLateCounters`).
+A driver that refreshes its counters every 2 s differs by up to 20% in healthy epochs. Adding that to every key would make the bounds useless, so such a driver keeps the old rule (`TestKnownBugAuditMissesLargeBurstWithLateCounters`).

@@ -185,7 +185,7 @@ func TestSingleBurstBelowMarginIsNoProvedLoss(t *testing.T) {
 }
 
 // This is a documented limit: the driver refreshes its counters every 2 s, and one epoch has a tenth more packets that the program does not see.
-func TestLimitAuditMissesLargeBurstWithLateCounters(t *testing.T) {
+func TestKnownBugAuditMissesLargeBurstWithLateCounters(t *testing.T) {
 	var a audit
 	current := reading{MaxSegmentCount: 1, Stack: new(stackReading)}
 	var device volume
@@ -225,5 +225,15 @@ func TestLimitAuditMissesLastingDifferenceBesideFloodedCopies(t *testing.T) {
 		if unseenCount, _ := link.runEpoch(10_000); unseenCount != 0 {
 			t.Fatalf("the loss is %d: the audit now finds this difference, so make this a regression test and update the known issues", unseenCount)
 		}
+	}
+}
+
+// A bond or a bridge with STP may exchange 3 control frames a second, and has exchanged none. The program has missed 40 packets.
+func TestKnownBugAllowanceForControlFramesHidesUnseenPackets(t *testing.T) {
+	stack := &stackReading{ControlFrameRate: 3}
+	start, end := reading{Time: time.Unix(0, 0), Stack: stack}, reading{Time: time.Unix(10, 0), Interface: volume{40, 4000}, Stack: stack}
+	c := comparison{start: &checkpoint{start, start}, end: &checkpoint{end, end}, maxPacketBytes: 1522, direction: traffic.Ingress}
+	if c.isProgramShort(end) || c.boundBurst() > 0 {
+		t.Error("the audit now finds these packets, so make this a regression test and update the known issues")
 	}
 }
