@@ -29,4 +29,4 @@ The first version changed only the coordinators, and the script of the cut-off e
 
 ## What remains
 
-Pulls, sample rows and count sketches still lack such an edge. A renamed customer loses all its addresses to the new name, so its counts are only bounded.
+Pulls and count sketches still lack such an edge. Sample rows have it only under a filter by one unchanged customer. A renamed customer loses all its addresses to the new name, so its counts are only bounded.

@@ -86,15 +86,30 @@ func (c *Catalog) scanPredecessors(index int, firstEpoch traffic.Epoch) iter.Seq
 	}
 }
 
+// findEpochReassignment returns the reassignment from the map with digest to that of epoch, unless the
+// former is unknown, empty, or was replaced too long before.
+func (c *Catalog) findEpochReassignment(epoch traffic.Epoch, digest uint64) (_ Reassignment, exists bool) {
+	for customers, later := range c.scanPredecessors(c.schemas.findIndex(epoch), epoch-reassignmentEpochCount) {
+		if found, exists := customers.findReassignment(digest); exists && digest != 0 {
+			return found.add(later), true
+		}
+	}
+	return Reassignment{}, false
+}
+
 // FindLosingIDs returns the customers whose counts of epoch are invalid if they were made under the map with digest.
 // It returns nil if that map is unknown, empty, or was replaced too long before.
 func (c *Catalog) FindLosingIDs(epoch traffic.Epoch, digest uint64) *roaring.Bitmap {
-	for customers, later := range c.scanPredecessors(c.schemas.findIndex(epoch), epoch-reassignmentEpochCount) {
-		if found, exists := customers.findReassignment(digest); exists && digest != 0 {
-			return decodeIDs(found.add(later).LosingIDs)
-		}
+	if found, exists := c.findEpochReassignment(epoch, digest); exists {
+		return decodeIDs(found.LosingIDs)
 	}
 	return nil
+}
+
+// HasSamePackets reports whether the customer with the given ID is known to own the same packets under the map with digest as under that of epoch.
+func (c *Catalog) HasSamePackets(epoch traffic.Epoch, digest uint64, id uint32) bool {
+	found, exists := c.findEpochReassignment(epoch, digest)
+	return exists && !decodeIDs(found.LosingIDs).Contains(id) && !decodeIDs(found.GainingIDs).Contains(id)
 }
 
 // ListReassignedIDs returns the customers whose counts of an epoch from first on may be affected by a result of FindLosingIDs.

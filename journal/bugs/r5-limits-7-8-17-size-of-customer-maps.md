@@ -16,4 +16,6 @@
 
 **Tests.** `TestMapThatNoEdgeWouldDownloadIsRefused`, `TestEdgesGetNoDroppedNames`, `TestEdgeDownloadsNoDroppedNames`, `TestRowsFollowAStoredNameThatIsNotNormal`, `TestLargeCustomerMapIsSentCompressed`.
 
+The script of limits-17 starts its edge in the new map's first epoch, in which a configuration also lists the map of the epoch before. A copy waits one epoch longer. It shows the bug on 069217c1, and passes now.
+
 **Cost.** A dropped name still takes two bytes on each edge. A cluster that is already over the limit can set maps again, but only with names that it has had. If a restore loses a map from before the upgrade that has that many dropped names, its repetition gets another digest, and its epochs stay `configuration_mismatch`.

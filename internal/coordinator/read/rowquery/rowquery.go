@@ -66,7 +66,9 @@ func checkStored(fields traffic.FieldSet) error {
 func (r *Reader) describeScope(state *store.State, roster *aggregate.Roster, scope aggregate.Scope, first, last traffic.Epoch) rowstore.Scope {
 	described := rowstore.Scope{
 		First: first, Last: last, Selector: scope.Selector,
-		FindMapDigest: func(epoch traffic.Epoch) uint64 { return state.Catalog.Schema(epoch).Customers.Digest },
+		AcceptsMap: func(epoch traffic.Epoch, digest uint64) bool {
+			return digest == state.Catalog.Schema(epoch).Customers.Digest
+		},
 	}
 	ids := roster.Expect(scope).IDs
 	for record := range state.Catalog.ScanRecords(r.shard, first, last) {
@@ -93,6 +95,14 @@ func (r *Reader) Query(ctx context.Context, state *store.State, roster *aggregat
 	}
 	scope := r.describeScope(state, roster, request.Scope, request.Epoch+1-traffic.Epoch(request.EpochCount), request.Epoch)
 	scope.Direction, scope.Fields = request.Direction, request.Rows.Filter.ListFields(request.Dimension)
+	for _, condition := range request.Rows.Filter {
+		// The rows of an edge that got a map late are right for a customer whom that map has not changed.
+		if isPrescribed, values := scope.AcceptsMap, condition.Values; condition.Field.ID == traffic.Customer && values.First == values.Last {
+			scope.AcceptsMap = func(epoch traffic.Epoch, digest uint64) bool {
+				return isPrescribed(epoch, digest) || state.Catalog.HasSamePackets(epoch, digest, uint32(values.First.Low))
+			}
+		}
+	}
 	scope.SkipsSections = scope.Selector != nil && !request.Rows.IsTotalOnly &&
 		float64(roster.CountEdgeEpochs(aggregate.Scope{})) > request.Rows.CostShare*maxSummedSectionCount
 	if err := checkStored(scope.Fields); err != nil {

@@ -117,7 +117,7 @@ func newPopulation(epoch traffic.Epoch, samples []traffic.Sample, probability fl
 
 // newScope returns the scope of the edges from 1 to edgeCount, which are always enrolled.
 func newScope(first, last traffic.Epoch, edgeCount int, q Query) Scope {
-	scope := Scope{First: first, Last: last, Fields: q.Filter.ListFields(q.Dimension), FindMapDigest: func(traffic.Epoch) uint64 { return 0 }}
+	scope := Scope{First: first, Last: last, Fields: q.Filter.ListFields(q.Dimension), AcceptsMap: func(_ traffic.Epoch, digest uint64) bool { return digest == 0 }}
 	for id := range traffic.EdgeID(edgeCount) {
 		scope.Members = append(scope.Members, Member{&traffic.Edge{ID: id + 1}, 0, last + 1})
 	}

@@ -40,8 +40,8 @@ type Scope struct {
 	ExcludesInterfaces bool
 	// Fields are those that the read uses.
 	Fields traffic.FieldSet
-	// FindMapDigest returns the customer map that the catalog prescribes for an epoch. It is called only if Fields has the customer.
-	FindMapDigest func(traffic.Epoch) uint64
+	// AcceptsMap reports whether the read may count rows of epoch that have the customer map with digest. It is called only if Fields has the customer.
+	AcceptsMap func(epoch traffic.Epoch, digest uint64) bool
 	// ListsUnobserved fills Selection.Unobserved.
 	ListsUnobserved bool
 	// SumsEdges fills Selection.EdgeTotals for every counted edge.

@@ -238,7 +238,7 @@ func (r *spanReader) checkGroup(minute traffic.Epoch, group *rowpb.Group) traffi
 	switch {
 	case r.scope.Fields&^traffic.FieldSet(group.GetObservedFields()) != 0:
 		return pull.ReasonNotObserved
-	case r.scope.Fields.Contains(traffic.Customer) && group.GetCustomerMapDigest() != r.scope.FindMapDigest(minute+traffic.Epoch(group.GetEpochOffset())):
+	case r.scope.Fields.Contains(traffic.Customer) && !r.scope.AcceptsMap(minute+traffic.Epoch(group.GetEpochOffset()), group.GetCustomerMapDigest()):
 		return traffic.ReasonConfigurationMismatch
 	default:
 		return ""

@@ -1,0 +1,72 @@
+package procedures
+
+import (
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
+)
+
+// startMappedWorld returns one shard with edge a, which has counted under a map of acme and bolt.
+func startMappedWorld(t *testing.T) *world {
+	w := &world{t: t, hosts: map[string]*testcluster.Host{}, Cluster: testcluster.Start(t, testcluster.Options{})}
+	must(w.Admin().SetCustomers(t.Context(), []byte("192.0.2.0/32,acme\n192.0.2.1/32,bolt\n")))
+	w.startHost("a", "ams", 0, nil)
+	time.Sleep(30 * time.Second)
+	return w
+}
+
+// runOutage returns a whole minute between startOutage and endOutage, once its summaries and rows have arrived.
+func (w *world) runOutage(startOutage, endOutage func()) (period string) {
+	startOutage()
+	minute := time.Now().Truncate(time.Minute).Add(2 * time.Minute)
+	time.Sleep(time.Until(minute) + 70*time.Second)
+	endOutage()
+	time.Sleep(2 * time.Minute)
+	return formatPeriod(minute, time.Minute)
+}
+
+func (w *world) query(parameters string) *query.Answer {
+	return must(w.Admin().QueryParameters(w.t.Context(), must(url.ParseQuery(parameters))))
+}
+
+func TestRowsOfAnUnchangedCustomerOutlastALateMap(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w := startMappedWorld(t)
+		period := w.runOutage(func() {
+			w.hosts["a"].SetCutOff(true)
+			must(w.Admin().SetCustomers(t.Context(), []byte("192.0.2.0/32,acme\n192.0.2.1/32,bolt\n192.0.2.2/32,bolt\n")))
+		}, func() { w.hosts["a"].SetCutOff(false) })
+		expected := w.query("dimension=customer&key=acme" + period).Results[0].Estimate
+		if answer := w.query("dimension=protocol&customer=acme&source=rows" + period); answer.Partial || expected == 0 || answer.Results[0].Estimate != expected {
+			t.Errorf("the rows give %+v with the coverage %+v, expected all %g packets of acme", answer.Results, answer.Coverage, expected)
+		}
+		if answer := w.query("dimension=protocol&customer=bolt&source=rows" + period); len(answer.Coverage.Missing) != 1 {
+			t.Errorf("the coverage is %+v, expected that the edge is missing for a customer with further addresses", answer.Coverage)
+		}
+	})
+}
+
+// Once the edge counts those epochs by customer, expect a complete answer, and delete the known issue.
+func TestKnownBugEdgeWithoutAnyMapLosesItsCountsByCustomer(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w := startMappedWorld(t)
+		h := w.NewHost("fresh")
+		testkit.RequireNoError(t, h.Enroll(api.NewEdge{Region: "sin"}))
+		period := w.runOutage(func() {
+			h.SetCutOff(true)
+			h.Start()
+		}, func() { h.SetCutOff(false) })
+		missing := w.query("dimension=customer" + period).Coverage.Missing
+		if w.query("dimension=dst_port"+period).Partial || len(missing) != 1 || missing[0].Reason != traffic.ReasonConfigurationMismatch {
+			t.Errorf("the answer by customer lacks %+v; if it lacks no edge, the bug is gone", missing)
+		}
+	})
+}
