@@ -10,7 +10,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-func TestLimitSpooledFloodFiresForTheRegionOfTheBackup(t *testing.T) {
+// Once this fails because the rule of fra has no alert, expect one of a rule of ams, and remove the known issue.
+func TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
 		ctx, node := t.Context(), c.nodes[0]
@@ -30,7 +31,7 @@ func TestLimitSpooledFloodFiresForTheRegionOfTheBackup(t *testing.T) {
 		testkit.WaitUntil(t, func() error {
 			state, err := node.client.Alerts(ctx)
 			if err == nil && (len(state.Alerts) != 1 || !state.Alerts[0].Partial) {
-				err = fmt.Errorf("the alerts are %+v, expected a partial one; if there is none, the documented limit no longer holds", state.Alerts)
+				err = fmt.Errorf("the alerts are %+v, expected a partial one; if there is none, the bug is fixed", state.Alerts)
 			}
 			return err
 		})

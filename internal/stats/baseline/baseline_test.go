@@ -126,3 +126,14 @@ func TestUnavailableHistoryIsNoAbsenceOfHistory(t *testing.T) {
 		t.Errorf("Read() = %v, expected %v", err, query.ErrUnavailable)
 	}
 }
+
+// The key's edges have been down for the last 14 hours of a cluster's first day. Once this
+// fails with the rate 100, move the case to TestRateIgnoresWhatIsUnusual, and remove the known issue.
+func TestKnownBugOutageOfEveryWindowGivesABaselineOfZero(t *testing.T) {
+	outage := history{20 * time.Hour, newPulse(0, 14*time.Hour, 0), setOutageShare(0.99)}
+	reading, err := baseline.Read(t.Context(), outage, query.Request{Keys: []string{"acme"}}, traffic.EpochAt(now), 0)
+	testkit.RequireNoError(t, err)
+	if actual := reading.Baselines[0]; actual.Rate != 0 || !actual.IsKnown {
+		t.Errorf("Read() = %+v, expected the known rate 0", reading)
+	}
+}
