@@ -152,6 +152,12 @@ func (c *Config) renewRequest(ctx context.Context, plan *rejoinPlan) (err error)
 // rejoinCluster replaces the edge's identity. background sends the requests for the lost epochs.
 func (e *edge) rejoinCluster(ctx context.Context, endTime time.Time, background *sync.WaitGroup) {
 	e.Logger.Warn("the edge was removed, and its host still runs; joining as a new edge")
+	// The plan needs the pending epochs of earlier runs, and its requests need the disk anyway.
+	for e.spool.IsDetached() {
+		if !wait.Sleep(ctx, rejoinRetryDelay) {
+			return
+		}
+	}
 	plan := e.planRejoin(e.firstStart, endTime, e.spool)
 	for e.renewRequest(ctx, plan) != nil {
 		if !wait.Sleep(ctx, rejoinRetryDelay) {

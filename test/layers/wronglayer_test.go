@@ -1,12 +1,16 @@
 package layers
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/edge"
+	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -30,6 +34,23 @@ func TestAnswersNameAnEdgeInTheWrongLayer(t *testing.T) {
 			if gaps := answer.Coverage.Missing; answer.Source != source || len(gaps) != 1 || gaps[0].Reason != expectedReason || len(answer.Results) != 1 || answer.Results[0].Lower > expected {
 				t.Errorf("the answer from %s is %+v, expected the server's %g packets and %s", source, answer, expected, expectedReason)
 			}
+		}
+	})
+}
+
+// This test shows an open bug, and fails once the edge keeps the refused summaries for a corrected enrollment.
+func TestKnownBugCountsOfAnEdgeInTheWrongLayerAreDropped(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		f.startRouter("misplaced", api.NewEdge{Region: "fra"}, flowDelay)
+		epoch := traffic.EpochAt(time.Now()) + 6
+		time.Sleep(2 * time.Minute)
+		host := f.hosts["misplaced"]
+		host.Stop()
+		stored, err := spool.Open(host.Config.DataDirectory, edge.DefaultSpoolBytes)
+		testkit.RequireNoError(t, err)
+		defer stored.Close()
+		if stored.IsRetained(epoch) || slices.Contains(stored.PendingEpochs(), epoch) {
+			t.Error("the edge has kept a refused summary, so the bug is gone: make this a regression test, and remove its known issue")
 		}
 	})
 }
