@@ -70,3 +70,30 @@ func TestKnownBugEdgeWithoutAnyMapLosesItsCountsByCustomer(t *testing.T) {
 		}
 	})
 }
+
+// Once a restore keeps or marks the declared labels of an edge that is down, expect that, and delete the known issue.
+func TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w := startMappedWorld(t)
+		parameters := "dimension=label.role" + formatPeriod(traffic.EpochAt(time.Now()).Start().Add(-20*time.Second), 10*time.Second)
+		h := w.hosts["a"]
+		var backups []testcluster.Backup
+		for _, role := range []string{"cache", "origin"} {
+			h.Stop()
+			h.Config.Labels = traffic.Labels{"role": role}
+			h.Start()
+			time.Sleep(20 * time.Second)
+			backups = append(backups, w.takeBackup(0))
+		}
+		h.Stop()
+		before := w.query(parameters)
+		testkit.RequireNoError(t, w.RestoreShard(backups[0]))
+		w.startShards()
+		testkit.RequireNoError(t, w.Activate(1))
+		must(w.Admin().ConfirmRosterWithOptions(t.Context(), api.ConfirmationOptions{}))
+		if after := w.query(parameters); before.Results[0].Key != "origin" || after.Results[0].Key != "cache" || after.Partial {
+			t.Errorf("the answer was %+v, and is %+v with partial=%t; if it is unchanged or partial, the bug is gone", before.Results, after.Results, after.Partial)
+		}
+	})
+}
