@@ -45,7 +45,7 @@ func writeBackupFile(command *cobra.Command, path string, write func(io.Writer) 
 		}
 		return write(command.OutOrStdout())
 	}
-	file, err := atomicfile.Create(path, 0o600)
+	file, err := atomicfile.CreateOutput(path, 0o600)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func writeBackupFile(command *cobra.Command, path string, write func(io.Writer) 
 	if err := file.Commit(); err != nil {
 		return err
 	}
-	return configfile.SyncDirectory(filepath.Dir(path))
+	return configfile.SyncDirectory(filepath.Dir(file.Path()))
 }
 
 func newRestoreCommand() *cobra.Command {

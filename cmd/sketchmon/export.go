@@ -161,7 +161,7 @@ func (e *stepExport) writeFile(ctx context.Context, path string, isResumed bool)
 	} else if err != nil {
 		return fmt.Errorf("%w; %s has the steps so far, and the same command with --resume continues", err, spool.Name())
 	}
-	file, err := atomicfile.Create(path, 0o666)
+	file, err := atomicfile.CreateOutput(path, 0o666)
 	if err != nil {
 		return fmt.Errorf("create --output %s: %w", path, err)
 	}

@@ -50,7 +50,7 @@ func (s *session) exportSamples(ctx context.Context, parameters url.Values, path
 	var files [2]*atomicfile.File
 	for index, name := range []string{export.File, export.CoverageFile} {
 		var err error
-		if files[index], err = atomicfile.Create(name, 0o666); err != nil {
+		if files[index], err = atomicfile.CreateOutput(name, 0o666); err != nil {
 			return export, fmt.Errorf("create --output %s: %w", name, err)
 		}
 		defer files[index].Discard()

@@ -129,7 +129,7 @@ func parseRegionLabels(assignments []string) (map[string]traffic.Labels, error) 
 
 func (o *simulateOptions) run(command *cobra.Command) error {
 	// The report's directory and the address are checked first, because a run can take minutes.
-	reportFile, err := atomicfile.Create(o.reportPath, 0o644)
+	reportFile, err := atomicfile.CreateOutput(o.reportPath, 0o644)
 	if err != nil {
 		return fmt.Errorf("create the report %s: %w", o.reportPath, err)
 	}

@@ -5,6 +5,7 @@ package atomicfile
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -26,6 +27,32 @@ func Create(path string, mode fs.FileMode) (*File, error) {
 	// Other systems and some file systems, such as NFS, have no unnamed files. Any other error repeats here.
 	return createNamed(path, mode)
 }
+
+// CreateOutput is Create for a path that a user has named. It writes through symbolic links, and refuses to replace a pipe or a device.
+func CreateOutput(path string, mode fs.FileMode) (*File, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file", path)
+	}
+	const maxLinkCount = 40
+	for range maxLinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			return Create(path, mode)
+		}
+		directory, err := filepath.EvalSymlinks(filepath.Dir(path))
+		if err != nil {
+			return nil, err
+		}
+		// Unlike EvalSymlinks, this also follows a link to a file that does not exist yet.
+		if path = target; !filepath.IsAbs(target) {
+			path = filepath.Join(directory, target)
+		}
+	}
+	return nil, fmt.Errorf("%s leads through over %d symbolic links", path, maxLinkCount)
+}
+
+// Path returns the path that Commit replaces.
+func (f *File) Path() string { return f.path }
 
 func createNamed(path string, mode fs.FileMode) (*File, error) {
 	temporaryPath := generateTemporaryPath(path)

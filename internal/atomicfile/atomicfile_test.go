@@ -81,3 +81,22 @@ func TestUncommittedFileHasNoName(t *testing.T) {
 	requireNoError(t, err)
 	expectFiles(t, directory, nil)
 }
+
+func TestOutputReplacesTheTargetOfALinkAndNoDevice(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "target")
+	requireNoError(t, os.Symlink(target, link))
+	for _, expected := range []string{"first", "second"} {
+		file, err := CreateOutput(link, 0o600)
+		requireNoError(t, err)
+		_, err = file.WriteString(expected)
+		requireNoError(t, err)
+		requireNoError(t, file.Commit())
+		if actual, err := os.ReadFile(target); string(actual) != expected {
+			t.Errorf("the target has %q with the error %v, expected %q", actual, err, expected)
+		}
+	}
+	if file, err := CreateOutput(os.DevNull, 0o600); err == nil {
+		file.Discard()
+		t.Errorf("%s would be replaced", os.DevNull)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 // startUp returns once "up" has printed that it is ready, with the token in the page's address.
@@ -110,4 +111,34 @@ func TestUpCountsItsHostWhateverAddressesItAdvertises(t *testing.T) {
 	config.API = coordinator.Listener{Listen: ":17715", Advertise: "203.0.113.10:17715"}
 	testkit.RequireNoError(t, configfile.Save(path, config))
 	startUp(t, "--interface", "in-nat", "--directory", directory, "--advertise", "203.0.113.10")
+}
+
+func TestUpCountsAgainAfterARestore(t *testing.T) {
+	testkit.SkipUnlessSlowTier(t, "takes four epochs")
+	t.Parallel()
+	inputtest.CreateVethPair(t, "out-restore", "in-restore")
+	directory := t.TempDir()
+	runCommand := func(configPath string, arguments ...string) error {
+		output, err := exec.CommandContext(t.Context(), os.Getenv(executableVariable), append(arguments, "--config", filepath.Join(directory, "cluster", configPath))...).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("%v: %w: %s", arguments, err, output)
+		}
+		return nil
+	}
+	first, _ := startUp(t, "--interface", "in-restore", "--directory", directory, "--port", "17720")
+	backup := filepath.Join(t.TempDir(), "backup")
+	testkit.RequireNoError(t, runCommand("local/coordinator.yaml", "backup", backup))
+	testkit.RequireNoError(t, first.Process.Signal(syscall.SIGINT))
+	testkit.RequireNoError(t, first.Wait())
+	testkit.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "edge")))
+	testkit.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "cluster", "local", "data")))
+	testkit.RequireNoError(t, runCommand("local/coordinator.yaml", "restore", backup, "--accept-data-loss"))
+	go func() {
+		for _, arguments := range [][]string{{"recover", "activate", "--shards", "1"}, {"fleet", "confirm"}} {
+			for wait.Sleep(t.Context(), time.Second) && runCommand("client.yaml", arguments...) != nil {
+				continue
+			}
+		}
+	}()
+	startUp(t, "--interface", "in-restore", "--directory", directory)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/rivermark/sketchmon/internal/api"
@@ -17,6 +18,8 @@ import (
 type MachineHealth struct {
 	Machine string
 	Shards  []api.ShardStatus
+	// replies has each member's view of the others.
+	replies []api.Status
 }
 
 // ReadMachineHealth asks every member of machine's shards directly, because one coordinator's
@@ -46,11 +49,11 @@ func (c *Client) ReadMachineHealth(ctx context.Context, machine string) (Machine
 	if health.Shards == nil {
 		return health, fmt.Errorf("machine %q is not one of %v", machine, slices.Compact(slices.Sorted(slices.Values(machines))))
 	}
-	replies := c.readStatuses(ctx, urls)
+	health.replies = c.readStatuses(ctx, urls)
 	for _, shard := range health.Shards {
 		for index, member := range shard.Coordinators {
-			shard.Coordinators[index].State = findOwnState(replies, member.Name)
-			shard.Coordinators[index].IsLearner = isLearner(replies, member.Name)
+			shard.Coordinators[index].State = findOwnState(health.replies, member.Name)
+			shard.Coordinators[index].IsLearner = isLearner(health.replies, member.Name)
 		}
 	}
 	return health, nil
@@ -139,20 +142,47 @@ func (h MachineHealth) CheckMembers() error {
 	return errors.Join(errs...)
 }
 
-// CheckRestart names each shard whose healthy members on other machines are no majority. Such a
+// isUnreachable reports whether the member observer lists the member name of its own shard as unreachable.
+func (h MachineHealth) isUnreachable(name, observer string) bool {
+	return slices.ContainsFunc(h.replies, func(reply api.Status) bool {
+		return reply.Name == observer && slices.ContainsFunc(reply.Shards, func(shard api.ShardStatus) bool {
+			return slices.ContainsFunc(shard.Coordinators, func(member api.CoordinatorStatus) bool { return member.Name == name && member.State == "unreachable" })
+		})
+	})
+}
+
+// countConnected returns the most of the members names that one of them can lead, and the broken links between them.
+func (h MachineHealth) countConnected(names []string) (maxCount int, causes []string) {
+	for _, leader := range names {
+		count := 0
+		for _, name := range names {
+			if h.isUnreachable(name, leader) {
+				causes = append(causes, fmt.Sprintf("; %s cannot reach %s", leader, name))
+			} else if !h.isUnreachable(leader, name) {
+				count++
+			}
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount, causes
+}
+
+// CheckRestart names each shard whose healthy, connected members on other machines are no majority. Such a
 // shard would stop with the machine, and its restarted member would wait for the others. It also waits for
 // every other member while the shard has a learner.
 func (h MachineHealth) CheckRestart() error {
 	var errs []error
 	for _, shard := range h.Shards {
-		healthyCount, causes := 0, ""
+		var healthyNames, states []string
 		for _, member := range shard.Coordinators {
 			if !h.isOwn(member) && member.IsHealthy() {
-				healthyCount++
+				healthyNames = append(healthyNames, member.Name)
 			} else if !h.isOwn(member) {
-				causes += fmt.Sprintf("; %s is %s", member.Name, member.State)
+				states = append(states, fmt.Sprintf("; %s is %s", member.Name, member.State))
 			}
 		}
+		healthyCount, brokenLinks := h.countConnected(healthyNames)
+		causes := strings.Join(append(states, brokenLinks...), "")
 		if requiredCount := len(shard.Coordinators)/2 + 1; healthyCount < requiredCount {
 			errs = append(errs, fmt.Errorf("shard %d needs %d healthy members on other machines, and has %d%s", shard.Shard, requiredCount, healthyCount, causes))
 		} else if slices.ContainsFunc(shard.Coordinators, func(member api.CoordinatorStatus) bool { return member.IsLearner }) &&

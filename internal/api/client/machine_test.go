@@ -13,7 +13,7 @@ import (
 )
 
 // startMembers serves two shards on machines. A member reports its entry of ownStates, and sees
-// every other as a follower, as it does just after that one has stopped. The client knows only one URL.
+// every other as a follower, as it does just after that one has stopped, unless ownStates has "MEMBER>OTHER". The client knows only one URL.
 func startMembers(t *testing.T, machines string, ownStates map[string]string) *Client {
 	shards := []api.ShardStatus{{Shard: 0}, {Shard: 1}}
 	for number, suffix := range []string{"", ".1"} {
@@ -24,6 +24,11 @@ func startMembers(t *testing.T, machines string, ownStates map[string]string) *C
 				own.Coordinators = append([]api.CoordinatorStatus{}, own.Coordinators...)
 				if state := ownStates[name]; state == "probing" {
 					own.Coordinators[index].State = state
+				}
+				for other, member := range own.Coordinators {
+					if ownStates[name+">"+member.Name] != "" {
+						own.Coordinators[other].State = "unreachable"
+					}
 				}
 				status := api.Status{Name: name, Ready: ownStates[name] == "", Shards: []api.ShardStatus{own, shards[1-number]}}
 				w.Header().Set("Content-Type", "application/json")
@@ -53,6 +58,8 @@ func TestMachineHealthUsesEachMembersOwnState(t *testing.T) {
 		{"abc", map[string]string{"b.1": "probing"}, "<nil>", "shard 1: b.1 is probing"},
 		{"abc", map[string]string{"c.1": "unreachable"}, fmt.Sprintf(needs, 2, 1) + "c.1 is unreachable", "<nil>"},
 		{"abc", map[string]string{"a.1": "not ready"}, fmt.Sprintf(needs, 2, 1) + "a.1 is not ready", "<nil>"},
+		{"abc", map[string]string{"a.1>c.1": "broken"}, fmt.Sprintf(needs, 2, 1) + "a.1 cannot reach c.1", "<nil>"},
+		{"abcde", map[string]string{"a.1>c.1": "broken"}, "<nil>", "<nil>"},
 		{"abcde", map[string]string{"c.1": "unreachable", "d": "probing"}, "<nil>", "<nil>"},
 		{"abcde", map[string]string{"c.1": "unreachable", "d.1": "probing"}, fmt.Sprintf(needs, 3, 2) + "c.1 is unreachable; d.1 is probing", "<nil>"},
 	} {
@@ -62,7 +69,7 @@ func TestMachineHealthUsesEachMembersOwnState(t *testing.T) {
 			t.Errorf("with %v, the checks return %q and %q, expected %q and %q", test.ownStates, restart, members, test.expectedRestart, test.expectedMembers)
 		}
 	}
-	displaced := MachineHealth{"b", []api.ShardStatus{{PreferredLeader: "b", Coordinators: []api.CoordinatorStatus{{Name: "b", State: "follower"}}}}}
+	displaced := MachineHealth{Machine: "b", Shards: []api.ShardStatus{{PreferredLeader: "b", Coordinators: []api.CoordinatorStatus{{Name: "b", State: "follower"}}}}}
 	if err := displaced.CheckMembers(); err == nil {
 		t.Error("CheckMembers accepts a preferred leader that follows")
 	}

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/setup/provision"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // localName is that of the coordinator and of the edge's region, and of an edge whose host name is not valid for one.
@@ -121,22 +124,46 @@ func createCluster(clusterDirectory string, port int) error {
 	return os.Rename(unfinished, clusterDirectory)
 }
 
+// waitUntilActive waits for up to readyTimeout for the coordinator, and then for as long as that is a restored copy.
+func (d directory) waitUntilActive(ctx context.Context, admin *client.Client, output io.Writer) error {
+	readyContext, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	isCopy := false
+	if err := waitForStatus(readyContext, admin, func(status api.Status) bool { isCopy = status.CopyReason != ""; return status.Ready }); err != nil {
+		return fmt.Errorf("the coordinator is not ready after %s: %w", readyTimeout, err)
+	}
+	if !isCopy {
+		return nil
+	}
+	fmt.Fprintf(output, "This is a restored copy. To count again, run:\n  %[1]s recover activate --shards 1 --config %[2]s\n  %[1]s fleet confirm --config %[2]s\n",
+		os.Args[0], d.formatClientPath())
+	return waitForStatus(ctx, admin, func(status api.Status) bool { return status.Ready && status.CopyReason == "" })
+}
+
 // prepareEdge enrolls this host unless it has its configuration. The operator may since have changed its region.
-func (d directory) prepareEdge(ctx context.Context, admin *client.Client) error {
+func (d directory) prepareEdge(ctx context.Context, admin *client.Client, output io.Writer) error {
 	path := d.formatEdgeConfigPath()
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	enrollContext, cancel := context.WithTimeout(ctx, readyTimeout)
-	defer cancel()
-	if err := waitForStatus(enrollContext, admin, func(status api.Status) bool { return status.Ready }); err != nil {
-		return fmt.Errorf("the coordinator is not ready after %s: %w", readyTimeout, err)
+	if err := d.waitUntilActive(ctx, admin, output); err != nil {
+		return err
 	}
 	name, _ := os.Hostname() // CheckName refuses the empty name.
 	if catalog.CheckName("edge", name) != nil {
 		name = localName
 	}
-	if _, err := admin.Enroll(ctx, []api.NewEdge{{Name: name, Region: localName}}, filepath.Join(filepath.Dir(path), "credentials")); err != nil {
+	roster, err := admin.Roster(ctx)
+	if err != nil {
+		return err
+	}
+	// A restored cluster has this host, whose credential was lost with its disk.
+	if credentials := filepath.Join(filepath.Dir(path), "credentials"); slices.ContainsFunc(roster, func(edge traffic.Edge) bool { return edge.Name == name }) {
+		_, err = admin.RotateCredentials(ctx, []string{name}, credentials)
+	} else {
+		_, err = admin.Enroll(ctx, []api.NewEdge{{Name: name, Region: localName}}, credentials)
+	}
+	if err != nil {
 		return err
 	}
 	return configfile.Save(path, map[string]string{"credential_file": client.CredentialPath("credentials", name), "data_directory": "data"})

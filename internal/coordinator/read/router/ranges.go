@@ -26,6 +26,13 @@ const seriesConcurrency = 32
 // readExtent returns the times for which history can answer request.
 func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store.State, history.Extent, error) {
 	state, err := r.log.ReadState(ctx)
+	// A copy of the catalog that has no edge may be that of a shard which has yet to reach the first.
+	if err == nil && state.Catalog.FindLayerFirstEpoch(request.Layer) > r.epochs.FindFinishedEpoch(state) {
+		var isCurrent bool
+		if state, isCurrent = r.syncer.RefreshCatalog(ctx, state, r.epochs.FindFinishedEpoch(state)); !isCurrent && r.shard != catalog.FirstShard {
+			err = fmt.Errorf("%w: shard %d has not yet copied an enrollment, and cannot reach the first shard", errortype.ErrNotReady, r.shard)
+		}
+	}
 	if err != nil {
 		return nil, history.Extent{}, err
 	}
