@@ -93,9 +93,10 @@ func TestLargeTableIsSplitAmongCommandsAndNeverReadInPart(t *testing.T) {
 	}
 }
 
-// The gaps of a header, and the idle regions with their marker, cannot be split. A command also has what the committer has collected before them.
-func TestGapsOfTheLargestShardFitACommand(t *testing.T) {
-	const edgeCount, regionCount = 100_000, 4000
+// measureGapCommands returns the sizes of the commands for edgeCount missing edges with the longest names. The gaps of a header, and the
+// idle regions with their marker, cannot be split. A command also has what the committer has collected before them.
+func measureGapCommands(t *testing.T, edgeCount int) (tableBytes, idleBytes int) {
+	const regionCount = 4000
 	formatName := func(index int) string { return fmt.Sprintf("%0*d", catalog.MaxNameBytes, index) }
 	load := coverage.Load{{Sum: 1e9, EpochCount: 8640}, {Sum: 1e12, EpochCount: 8640}}
 	missing, regions := &table{coverage: coverage.NewTally()}, make([]*historypb.IdleRegion, regionCount)
@@ -111,10 +112,21 @@ func TestGapsOfTheLargestShardFitACommand(t *testing.T) {
 	header, err := encodeHeader(missing, missing)
 	var idle commandBuffer
 	testkit.RequireNoError(t, errors.Join(err, idle.writeIdleRegions(period{}, idleRegions{regions, regions}, &historypb.Marker{}, nil)))
-	for name, byteCount := range map[string]int{"a table": len(header) + maxWholeWriteEntryCount*maxEntryBytes, "the idle regions": len(idle.data)} {
-		if byteCount += maxSplitCommandBytes; byteCount > replica.MaxCommandBytes {
-			t.Errorf("a command with %s has %d bytes, and the limit is %d", name, byteCount, replica.MaxCommandBytes)
-		}
-		t.Logf("%s: %d bytes", name, byteCount)
+	return maxSplitCommandBytes + len(header) + maxWholeWriteEntryCount*maxEntryBytes, maxSplitCommandBytes + len(idle.data)
+}
+
+func TestGapsOfTheLargestShardFitACommand(t *testing.T) {
+	if tableBytes, idleBytes := measureGapCommands(t, 100_000); max(tableBytes, idleBytes) > replica.MaxCommandBytes {
+		t.Errorf("the commands for a table and for idle regions have %d and %d bytes, and the limit is %d", tableBytes, idleBytes, replica.MaxCommandBytes)
+	}
+}
+
+// Nothing limits the edges of a shard, and history would retry this command for ever.
+func TestKnownBugIdleRegionsOfTwiceThatShardExceedACommand(t *testing.T) {
+	if testing.Short() {
+		t.Skip("encodes 120 MB of gaps")
+	}
+	if _, idleBytes := measureGapCommands(t, 200_000); idleBytes <= replica.MaxCommandBytes {
+		t.Errorf("the command has only %d bytes: delete this test and its known issue", idleBytes)
 	}
 }

@@ -139,3 +139,14 @@ func TestInterruptedCopyContinuesAndNeverAppliesInPart(t *testing.T) {
 		t.Errorf("the next attempt has %d commands, %v, expected %d", len(repeated), err, len(commands)-1)
 	}
 }
+
+// A new shard fetches such a page in one message, so it cannot copy a catalog of over peer.MaxMessageBytes.
+func TestKnownBugPageOfChangesHasAWholeSnapshot(t *testing.T) {
+	const pageBytes = 1 << 10
+	s := newVersionedStore(t, 1, catalog.FifthFeatureVersion)
+	s.change(catalog.Change{IsSnapshot: true, AlertRules: buildRules(1, 100*pageBytes)})
+	changes, err := s.ReadChanges(0, pageBytes)
+	if s.check(err); len(changes) != 1 || len(changes[0].AlertRules.Config) < 100*pageBytes {
+		t.Error("a snapshot is read in pages: delete this test and its known issue")
+	}
+}
