@@ -1,4 +1,4 @@
-// Package actor carries the name of whoever has asked for a change, from the API to the audit log.
+// Package actor carries who has asked for a change, from the API to the commit and its audit entry.
 package actor
 
 import "context"
@@ -14,4 +14,17 @@ func WithName(ctx context.Context, name string) context.Context {
 func FindName(ctx context.Context) string {
 	name, _ := ctx.Value(nameKey{}).(string)
 	return name
+}
+
+type tokenHashKey struct{}
+
+// WithTokenHash makes the changes of a call with the result fail once the named token with tokenHash is revoked or has expired.
+func WithTokenHash(ctx context.Context, tokenHash []byte) context.Context {
+	return context.WithValue(ctx, tokenHashKey{}, tokenHash)
+}
+
+// FindTokenHash returns the argument of WithTokenHash, or nil.
+func FindTokenHash(ctx context.Context) []byte {
+	tokenHash, _ := ctx.Value(tokenHashKey{}).([]byte)
+	return tokenHash
 }

@@ -249,3 +249,18 @@ func TestOnlyAProvedRepetitionPassesAnExpirySinceTheBackup(t *testing.T) {
 		}
 	}
 }
+
+// The proof needs only the fleet's hash secret, which an edge that was removed before the backup has too.
+func TestKnownBugFormerEdgePassesAnExpiryWithoutALostJoin(t *testing.T) {
+	const backupEpoch, currentEpoch = traffic.Epoch(15), traffic.Epoch(1000)
+	token := JoinToken{Name: "fra", Region: "fra", TokenHash: []byte("join"), MaxJoinCount: 1, ExpiresAt: (backupEpoch + 5).Start()}
+	c := newShardedCatalog(t)
+	earlierSecret := c.NewestSchema().HashSecret
+	applyChange(t, c, Change{JoinTokens: []JoinToken{token}})
+	applyChange(t, c, prepareRecovery(t, c, backupEpoch, currentEpoch, 0))
+	request := Join{JoinTokenHash: token.TokenHash, Name: "a", TokenHash: []byte("never joined"), FirstEpoch: currentEpoch, LostEdgeID: 500}
+	request.IsProved = c.VerifyEnrollmentProof(request.TokenHash, credential.ComputeEnrollmentProof(earlierSecret, request.TokenHash))
+	if _, err := c.PrepareJoin(request, currentEpoch.Start()); err != nil {
+		t.Errorf("the join is refused with %v: expect that here, and delete the bug from docs/known-issues.md", err)
+	}
+}

@@ -59,18 +59,21 @@ func startCustomerFleet(t *testing.T) *customerFleet {
 	return f
 }
 
-// call sends a request with the customer's token, and fails the test if the reply has anything of the rest of the fleet.
-func (f *customerFleet) call(method, target string) (status int, body []byte) {
-	config, roots := f.Admin().Config(), x509.NewCertPool()
+// newTransport returns a transport to the API of c that keeps no connection.
+func newTransport(c *testcluster.Cluster) *http.Transport {
+	config, roots := c.Admin().Config(), x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(config.Authority))
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+	return &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots}, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		return config.Dial(ctx, network, address)
 	}}
-	defer transport.CloseIdleConnections()
-	request, err := http.NewRequestWithContext(f.t.Context(), method, config.URLs[0]+target, nil)
+}
+
+// call sends a request with the customer's token, and fails the test if the reply has anything of the rest of the fleet.
+func (f *customerFleet) call(method, target string) (status int, body []byte) {
+	request, err := http.NewRequestWithContext(f.t.Context(), method, f.Admin().Config().URLs[0]+target, nil)
 	testkit.RequireNoError(f.t, err)
 	request.Header.Set("Authorization", "Bearer "+f.secret)
-	response, err := transport.RoundTrip(request)
+	response, err := newTransport(f.Cluster).RoundTrip(request)
 	testkit.RequireNoError(f.t, err)
 	defer response.Body.Close()
 	body, err = io.ReadAll(response.Body)

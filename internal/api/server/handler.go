@@ -151,7 +151,7 @@ func (s *server) handleRoute(route route, customerEndpoint endpoint) http.Handle
 		}
 		ctx := context.WithValue(pull.WithCaller(r.Context(), caller), unsentRepliesKey{}, s.replies)
 		if route.role == roleAdmin {
-			ctx = actor.WithName(ctx, sender.name)
+			ctx = actor.WithTokenHash(actor.WithName(ctx, sender.name), sender.tokenHash)
 		}
 		err = s.guard.admit(r.WithContext(ctx), route.role, queue, func(r *http.Request) error {
 			if route.role == roleAdmin && s.Admin == nil {

@@ -38,6 +38,8 @@ type identity struct {
 	role role
 	// customer is that of a token for one customer, which has rolePublic.
 	customer string
+	// tokenHash is that of a named token with roleAdmin.
+	tokenHash []byte
 }
 
 // authenticate returns the identity that the credentials of r prove, or the reason for which they prove none.
@@ -67,7 +69,7 @@ func (g *guard) authenticate(r *http.Request, required role) (identity, error) {
 	case named.Customer != "":
 		return identity{name: "token " + named.Name, customer: named.Customer}, nil
 	case named.Role == api.RoleAdmin:
-		return identity{name: "token " + named.Name, role: roleAdmin}, nil
+		return identity{name: "token " + named.Name, role: roleAdmin, tokenHash: pki.HashToken(token)}, nil
 	default:
 		return identity{name: "token " + named.Name, role: roleRead}, nil
 	}

@@ -10,8 +10,10 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/rivermark/sketchmon/internal/actor"
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -42,6 +44,37 @@ func (a *Admin) FindToken(ctx context.Context, tokenHash []byte) (_ api.Token, e
 	current := a.store.State().Catalog
 	token, exists := current.FindAPIToken(tokenHash)
 	return a.describeToken(token), exists, cmp.Or(barrierErr, current.CheckCopied(a.syncer.shard))
+}
+
+// checkActorToken fails if the token that has authorized the call of ctx is no longer usable in current, which its change is to follow.
+// A restored copy may lack that token until an activation, which the token can request, has adopted it from another shard.
+func (s *Syncer) checkActorToken(ctx context.Context, current *catalog.Catalog) error {
+	if token, exists := current.FindAPIToken(actor.FindTokenHash(ctx)); exists && !token.IsUsable(s.clock.ReadClock()) {
+		return fmt.Errorf("%w: token %q was revoked or has expired during the call", errortype.ErrConflict, token.Name)
+	}
+	return nil
+}
+
+// describeAffectedToken is findConfirmationReason for the usable tokens of the names that difference drops or adds.
+// A token follows its customer's name, which a later map can give to another customer.
+func (a *Admin) describeAffectedToken(current *catalog.Catalog, difference customer.Difference) string {
+	tokenNames, now := map[string]string{}, a.clock.ReadClock()
+	for _, token := range current.ListAPITokens() {
+		if token.IsUsable(now) {
+			tokenNames[token.Customer] = token.Name
+		}
+	}
+	for _, name := range difference.AddedNames {
+		if tokenNames[name] != "" {
+			return fmt.Sprintf("reuses the name %q, whose traffic the earlier token %q would read unless it is revoked", name, tokenNames[name])
+		}
+	}
+	for _, name := range difference.DroppedNames {
+		if tokenNames[name] != "" {
+			return fmt.Sprintf("drops customer %q, whose token %q stays usable until it is revoked", name, tokenNames[name])
+		}
+	}
+	return ""
 }
 
 func (a *Admin) validateToken(token api.NewToken) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/actor"
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -18,7 +19,10 @@ const (
 	// clusterActor stands for the cluster itself, and for hosts that join or leave.
 	clusterActor = "cluster"
 	// backupAuditTimeout is short, since a shard must be backed up also while the first one is down.
-	backupAuditTimeout = 2 * time.Second
+	backupAuditTimeout    = 2 * time.Second
+	backupAuditRetryDelay = 10 * time.Second
+	// maxUnauditedBackupCount is a day of backups at the shortest interval.
+	maxUnauditedBackupCount = 24 * 60
 )
 
 // addAuditEntry gives change the entry for the actor of ctx, unless it has one or is only a step towards another change.
@@ -35,17 +39,48 @@ func (s *Syncer) newAuditEntry(ctx context.Context, description string) *catalog
 	return &catalog.AuditEntry{Time: s.clock.ReadClock().UTC().Truncate(time.Millisecond), Actor: actor.FindName(ctx), Description: description}
 }
 
-// AuditBackup records that actorName begins a backup of this member's shard. If the audit log cannot take that, only this member's log has it.
+// AuditBackup records that actorName begins a backup of this member's shard. If the audit log cannot take that
+// now, this member logs it, and retries while it runs.
 func (s *Syncer) AuditBackup(ctx context.Context, actorName string) {
-	ctx, cancel := context.WithTimeout(actor.WithName(ctx, actorName), backupAuditTimeout)
-	defer cancel()
+	entry := s.newAuditEntry(actor.WithName(ctx, actorName), fmt.Sprintf("back up shard %d from %s", s.shard, s.name))
 	err := cmp.Or(s.activity.CheckActive(), s.features.CheckClusterFeatures(catalog.FourthFeatureVersion))
 	if err == nil {
-		description := fmt.Sprintf("back up shard %d from %s", s.shard, s.name)
-		_, err = s.peers.CallShard(catalog.FirstShard).CommitAuditEntry(ctx, &peerpb.AuditEntry{Description: description})
+		err = s.sendAuditEntry(ctx, *entry)
 	}
-	if err != nil {
-		s.logger.Warn("the audit log lacks this backup", "actor", actorName, "error", err)
+	if err == nil {
+		return
+	}
+	s.logger.Warn("the audit log lacks this backup", "actor", actorName, "error", err)
+	// A copy refuses the backup, and a cluster before the fourth feature version has no audit log.
+	if !s.replica.IsCopy() && s.store.State().Catalog.FeatureVersion() >= catalog.FourthFeatureVersion {
+		entry.Description += " at " + entry.Time.Format(time.RFC3339)
+		select {
+		case s.unauditedBackups <- *entry:
+		default:
+		}
+	}
+}
+
+func (s *Syncer) sendAuditEntry(ctx context.Context, entry catalog.AuditEntry) error {
+	ctx, cancel := context.WithTimeout(actor.WithName(ctx, entry.Actor), backupAuditTimeout)
+	defer cancel()
+	_, err := s.peers.CallShard(catalog.FirstShard).CommitAuditEntry(ctx, &peerpb.AuditEntry{Description: entry.Description})
+	return err
+}
+
+// retryBackupAudits commits unauditedBackups in their order, until ctx ends. After a lost reply, an entry is committed twice.
+func (s *Syncer) retryBackupAudits(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case entry := <-s.unauditedBackups:
+			for s.sendAuditEntry(ctx, entry) != nil {
+				if !wait.Sleep(ctx, backupAuditRetryDelay) {
+					return
+				}
+			}
+		}
 	}
 }
 

@@ -88,11 +88,18 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	if size := len(customer.SelectEdgePart(next.Encode())); size > customer.MaxEncodedBytes {
 		return api.CustomerMapChange{}, fmt.Errorf("%w: the customer map takes %d bytes, and an edge downloads at most %d", query.ErrBadRequest, size, customer.MaxEncodedBytes)
 	}
-	reply := describeDifference(previous, next)
+	difference := customer.Compare(previous, next)
+	reply := describeDifference(difference, next)
 	if request.IsDryRun || !request.IsConfirmed {
 		reply.ConfirmationReason, err = a.findConfirmationReason(ctx, current, reply, previous)
 		if err == nil && reply.ConfirmationReason == "" && next.Digest() != current.NewestSchema().Customers.Digest {
 			reply.ConfirmationReason = a.describeSilentOwners(ctx, current)
+		}
+		// One confirmation covers every reason, so another reason must not hide this one.
+		if reason := a.describeAffectedToken(current, difference); reason != "" && reply.ConfirmationReason != "" {
+			reply.ConfirmationReason += ", and " + reason
+		} else if reason != "" {
+			reply.ConfirmationReason = reason
 		}
 	}
 	if err != nil || request.IsDryRun {
@@ -129,8 +136,7 @@ func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.Customers
 	})
 }
 
-func describeDifference(previous, next *customer.Map) api.CustomerMapChange {
-	difference := customer.Compare(previous, next)
+func describeDifference(difference customer.Difference, next *customer.Map) api.CustomerMapChange {
 	limitNames := func(names []string) []string {
 		return append([]string{}, names[:min(len(names), api.MaxListedCustomerCount)]...)
 	}

@@ -19,6 +19,7 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.runSlowSyncs(ctx) })
 	tasks.Go(func() { s.resolveFences(ctx) })
+	tasks.Go(func() { s.retryBackupAudits(ctx) })
 	tasks.Go(func() {
 		s.tasks.RepeatOnChange(ctx, "forward amendments", syncInterval, syncTimeout, s.forwardAmendments)
 	})

@@ -66,6 +66,8 @@ type Syncer struct {
 	oneSidedEnds []catalog.DelayedEnds
 	// slowSyncs is unbuffered, and runSlowSyncs receives from it.
 	slowSyncs chan slowSync
+	// unauditedBackups holds the entries that retryBackupAudits has yet to commit.
+	unauditedBackups chan catalog.AuditEntry
 }
 
 // NewSyncer returns the syncer of one shard.
@@ -88,6 +90,8 @@ func NewSyncer(dependencies Dependencies, customers *CustomerCache) *Syncer {
 		activity:        dependencies.Activity,
 		customers:       customers,
 		slowSyncs:       make(chan slowSync),
+
+		unauditedBackups: make(chan catalog.AuditEntry, maxUnauditedBackupCount),
 	}
 }
 
@@ -173,6 +177,9 @@ func (s *Syncer) commitVersionedChange(ctx context.Context, prepare func(*store.
 		change, err := prepare(state)
 		if err != nil || change.IsEmpty() {
 			return state.Catalog, convertCatalogError(err)
+		}
+		if err := s.checkActorToken(ctx, state.Catalog); err != nil {
+			return state.Catalog, err
 		}
 		s.addAuditEntry(ctx, state.Catalog, &change)
 		if err := s.proposeChange(ctx, state.Catalog.AddInheritedLabels(change)); !errors.Is(err, catalog.ErrVersionMismatch) {

@@ -1,0 +1,27 @@
+# Tokens that outlast their purpose, and a backup without an audit entry
+
+The tester of access found all three on real processes.
+
+## access-5: a revoked admin token completed a change
+
+A call's headers arrived before `token revoke`, and its body 40 s after it. It created a new admin token. The API authorized once, before it read the body, and the commit got only the actor's name.
+
+The token's hash now travels with the actor, also to another coordinator. `commitVersionedChange`, through which every change of the catalog passes, refuses a change if that token is revoked or expired in the version that the change follows. The version check of the log makes that atomic with the revocation. A token that the catalog lacks passes, since a restored copy lacks the newest ones until its activation. Coordinators of an earlier release neither send nor check the hash.
+
+Test: `TestTokenThatIsRevokedDuringItsCallChangesNothing`. Cost: one lookup for each change.
+
+## access-13: a former customer's token read the next customer of that name
+
+A token holds only the name, and `customers set` ignored tokens. A map that drops or adds a name with a usable token now needs confirmation, and the reason names the token even if there is another reason. Revoking the tokens was rejected, because a truncated map could then not be undone. A script that always passes `--confirm` still has the problem.
+
+The reproduction always confirmed. Its adapted form first sets the map without confirmation, and revokes the token only if the refusal names it. Test: `TestMapThatDropsOrReusesTheNameOfATokenNeedsConfirmation`.
+
+## access-15: a backup during an outage of shard 0 was never audited
+
+`AuditBackup` tried once. The sender now retries up to 1,440 entries from memory, each with the backup's time in its description. A lost reply can give an entry twice. Test: `TestBackupDuringAnOutageOfTheFirstShardIsAuditedAfterwards`.
+
+A restart of the sender during the outage still loses the entry: `TestKnownBugRestartLosesThePendingAuditEntryOfABackup`. That needs a replicated command on the sender's shard, which was not built.
+
+## access-10 is open
+
+Any former edge can compute the proof that lets a lost join pass its token's expiry. A fix needs a receipt for each join, which changes the edge protocol and the credential file, and edges of earlier releases have none. It was not built. `TestKnownBugFormerEdgePassesAnExpiryWithoutALostJoin` shows it.
