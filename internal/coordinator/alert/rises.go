@@ -2,12 +2,14 @@ package alert
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/standing"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -22,14 +24,53 @@ const (
 	maxWindowAge = 3 * traffic.EpochDuration
 	// riseBaselineTimeout limits how long a read of history delays the next rises.
 	riseBaselineTimeout = 500 * time.Millisecond
+	// risePanicRetention is how long a panic of FireRises stays the error of a rule.
+	risePanicRetention = time.Minute
+	// anyRuleName stands for every rule in risePanicTimes.
+	anyRuleName = ""
 )
 
 // FireRises stores and publishes an alert for each window that the reports so far prove over its threshold.
 // It runs beside Step, so that no query delays it. Only one call may run at a time.
-func (m *Manager) FireRises(ctx context.Context, now time.Time) error {
+// A panic discards the windows that it concerns, and becomes the error of their rules in the next steps.
+func (m *Manager) FireRises(ctx context.Context, now time.Time) (err error) {
+	m.guardRises(anyRuleName, now, func() {
+		sums, exceedances, configVersion := m.takeExceedances(now)
+		if len(exceedances) == 0 {
+			return
+		}
+		err = m.storeRises(ctx, sums, exceedances, configVersion, now)
+		m.standingMutex.Lock()
+		defer m.standingMutex.Unlock()
+		if err != nil && m.sums == sums {
+			m.unstored = exceedances // The next Step causes a retry.
+		}
+	})
+	return err
+}
+
+// guardRises calls task, and records a panic for checkRises.
+func (m *Manager) guardRises(ruleName string, now time.Time, task func()) {
+	if m.Panics.Run(func() error { task(); return nil }) != nil {
+		m.risePanicTimes.Store(ruleName, now)
+	}
+}
+
+// checkRises fails if a panic has discarded windows of rule within risePanicRetention before now.
+func (m *Manager) checkRises(rule Rule, now time.Time) error {
+	for _, name := range []string{rule.Name, anyRuleName} {
+		if panicTime, exists := m.risePanicTimes.Load(name); exists && now.Sub(panicTime.(time.Time)).Abs() < risePanicRetention {
+			return fmt.Errorf("fire alerts inside the epoch: %w", errortype.ErrPanicked)
+		}
+	}
+	return nil
+}
+
+// takeExceedances returns the new and the unstored exceedances by rule index, with the sums and the version of the rules that they are from.
+func (m *Manager) takeExceedances(now time.Time) (sums *standing.Sums, exceedances map[int][]standing.Exceedance, configVersion uint64) {
 	m.standingMutex.Lock()
-	sums, configVersion := m.sums, m.compiled.configVersion
-	exceedances := sums.TakeExceedances(now)
+	defer m.standingMutex.Unlock()
+	exceedances = m.sums.TakeExceedances(now)
 	for ruleIndex, earlier := range m.unstored {
 		exceedances[ruleIndex] = slices.Concat(earlier, exceedances[ruleIndex])
 	}
@@ -37,17 +78,16 @@ func (m *Manager) FireRises(ctx context.Context, now time.Time) error {
 		exceedances[ruleIndex] = slices.DeleteFunc(exceedances[ruleIndex], func(e standing.Exceedance) bool { return e.End.Before(m.firstRiseTime) })
 	}
 	m.unstored = nil
-	m.standingMutex.Unlock()
-	if len(exceedances) == 0 {
-		return nil
-	}
-	err := m.storeRises(ctx, sums, exceedances, configVersion, now)
+	return m.sums, exceedances, m.compiled.configVersion
+}
+
+// raiseLimit is standing.Sums.RaiseLimit, and signals RisesDue if that has work.
+func (m *Manager) raiseLimit(sums *standing.Sums, ruleIndex int, exceedance standing.Exceedance, factor float64) {
 	m.standingMutex.Lock()
 	defer m.standingMutex.Unlock()
-	if err != nil && m.sums == sums {
-		m.unstored = exceedances // The next Step causes a retry.
+	if sums.RaiseLimit(ruleIndex, exceedance, factor) {
+		wait.SendSignal(m.RisesDue)
 	}
-	return err
 }
 
 // storeRises begins with the rules that need no baselines, so that no read of history delays them.
@@ -69,20 +109,18 @@ func (m *Manager) storeRises(ctx context.Context, sums *standing.Sums, exceedanc
 					hasMore = !withBaselines
 					continue
 				}
-				e := newEvaluator(state, rule, ruleQuerier{manager: m, baselines: &m.baselines, rule: rule, now: now})
-				for _, exceedance := range e.loadRiseBaselines(ctx, exceedances[ruleIndex], customers) {
-					switch alert := e.describeRise(exceedance, current, customers); {
-					case !rule.appliesTo(alert.Key):
-					case alert.Above <= rule.Above || alert.Lower > alert.Above:
-						e.applyRise(alert, now)
-					default: // The window has proved only the rule's Above, and the key has a higher threshold.
-						m.standingMutex.Lock()
-						if sums.RaiseLimit(ruleIndex, exceedance, alert.Above/rule.Above) {
-							wait.SendSignal(m.RisesDue)
+				m.guardRises(rule.Name, now, func() {
+					e := newEvaluator(state, rule, ruleQuerier{manager: m, baselines: &m.baselines, rule: rule, now: now})
+					for _, exceedance := range e.loadRiseBaselines(ctx, exceedances[ruleIndex], customers) {
+						switch alert := e.describeRise(exceedance, current, customers); {
+						case !rule.appliesTo(alert.Key):
+						case alert.Above <= rule.Above || alert.Lower > alert.Above:
+							e.applyRise(alert, now)
+						default: // The window has proved only the rule's Above, and the key has a higher threshold.
+							m.raiseLimit(sums, ruleIndex, exceedance, alert.Above/rule.Above)
 						}
-						m.standingMutex.Unlock()
 					}
-				}
+				})
 			}
 		})
 	}

@@ -81,6 +81,8 @@ type standingRules struct {
 	QueriesChanged chan struct{}
 	// RisesDue receives a value whenever FireRises may have work.
 	RisesDue chan struct{}
+	// risePanicTimes has the time.Time of the last panic in FireRises, by the name of its rule.
+	risePanicTimes sync.Map
 
 	// standingMutex protects the fields below.
 	standingMutex sync.Mutex

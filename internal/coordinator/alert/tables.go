@@ -107,7 +107,7 @@ func (q ruleQuerier) selectRenewedPulls() Querier {
 func (q ruleQuerier) selectMinuteMeans() Querier { return q.means }
 
 func (q ruleQuerier) checkReports() error {
-	return cmp.Or(q.manager.checkRelays(q.rule, q.now), q.manager.checkCustomerMaps(q.rule, q.now), q.checkSharedAddress(), q.rule.checkGroupedEntries(q.manager.Cluster))
+	return cmp.Or(q.manager.checkRises(q.rule, q.now), q.manager.checkRelays(q.rule, q.now), q.manager.checkCustomerMaps(q.rule, q.now), q.checkSharedAddress(), q.rule.checkGroupedEntries(q.manager.Cluster))
 }
 
 func (q ruleQuerier) mayContainEdges(shard int, edges []uint32, epoch traffic.Epoch) bool {
