@@ -15,6 +15,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/atomicfile"
 	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/coordinator/control/backups"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
@@ -63,28 +64,16 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE --config FILE",
 		Short: "Restore a shard from a backup onto one stopped coordinator",
-		Long:  "Restore a shard from FILE, or from standard input if FILE is -, onto one stopped coordinator.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Restore a shard from FILE, or from standard input if FILE is -, onto one stopped coordinator.\n" +
+			"With --scheduled, FILE is the ID of a scheduled backup, or latest.",
+		Args: cobra.ExactArgs(1),
 	}
 	confirmLoss, flags := addLossFlag(command), command.Flags()
 	isAuthorityNew := flags.Bool("new-authority", false, "the cluster's certificate authority was replaced after the backup")
 	retention := flags.Duration("retention", 0, "the shard's retention, which a backup that names no cluster lacks")
 	reportDays := flags.Int("report-retention-days", 0, "the shard's report_retention_days, which such a backup lacks too")
-	return setCoordinatorAction(command, func(config coordinator.Config, arguments []string) error {
-		config.Retention, config.ReportRetentionDays = cmp.Or(*retention, config.Retention), cmp.Or(*reportDays, config.ReportRetentionDays)
-		replicaConfig, err := config.LoadReplicaConfig()
-		if err = cmp.Or(config.Validate(), err); err != nil {
-			return err
-		}
-		input := command.InOrStdin()
-		if arguments[0] != standardStreamName {
-			file, err := os.Open(arguments[0])
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			input = file
-		}
+	isScheduled := flags.Bool("scheduled", false, "read the scheduled backup with this ID from its destination, which needs no space for a file")
+	restore := func(config coordinator.Config, replicaConfig replica.Config, name string, input io.Reader) error {
 		// The input may be a pipe, so its start is kept for the second read.
 		var start bytes.Buffer
 		digest, err := replica.ReadAuthorityDigest(io.TeeReader(input, &start))
@@ -95,15 +84,43 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		case digest == 0 && (*retention == 0 || *reportDays == 0):
 			return fmt.Errorf("%s is from an earlier release, and lacks the shard's retention settings; state them with --retention and "+
-				"--report-retention-days, whose defaults were %s and %d", arguments[0], coordinator.DefaultRetention, history.DefaultReportRetention/(24*time.Hour))
+				"--report-retention-days, whose defaults were %s and %d", name, coordinator.DefaultRetention, history.DefaultReportRetention/(24*time.Hour))
 		case digest == 0:
 			loss += "\nAn earlier release wrote this backup, which does not name its cluster: make sure that it is this one's."
 		case digest != replicaConfig.AuthorityDigest && !*isAuthorityNew:
-			return fmt.Errorf("%s is from a cluster with another certificate authority; if this cluster's was replaced after the backup, pass --new-authority", arguments[0])
+			return fmt.Errorf("%s is from a cluster with another certificate authority; if this cluster's was replaced after the backup, pass --new-authority", name)
 		}
 		stated := member.Retention{Summaries: *retention, Reports: time.Duration(*reportDays) * 24 * time.Hour}
 		return confirmLoss(loss, func() error {
 			return replica.RestoreWithMetadata(config.DataDirectory, config.Name, io.MultiReader(&start, input), time.Now(), stated.AddToMetadata(map[string]string{}))
 		})
+	}
+	return setCoordinatorAction(command, func(config coordinator.Config, arguments []string) error {
+		config.Retention, config.ReportRetentionDays = cmp.Or(*retention, config.Retention), cmp.Or(*reportDays, config.ReportRetentionDays)
+		replicaConfig, err := config.LoadReplicaConfig()
+		if err = cmp.Or(config.Validate(), err); err != nil {
+			return err
+		}
+		if *isScheduled {
+			repository, err := backups.Open(command.Context(), config.Backups, config.Shard, replicaConfig)
+			if err != nil {
+				return err
+			}
+			backup, err := findBackupToFetch(command, repository, arguments[0])
+			if err != nil {
+				return err
+			}
+			return repository.Stream(command.Context(), backup, func(input io.Reader) error { return restore(config, replicaConfig, backup.FormatID(), input) })
+		}
+		input := command.InOrStdin()
+		if arguments[0] != standardStreamName {
+			file, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			input = file
+		}
+		return restore(config, replicaConfig, arguments[0], input)
 	})
 }

@@ -13,28 +13,31 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
+func createCoordinator(t *testing.T) provision.Coordinator {
+	reserve := func() coordinator.Listener { return coordinator.Listener{Listen: testkit.ReserveAddress(t)} }
+	node := provision.Node{Name: "a", Ingest: reserve(), Peer: reserve(), API: reserve()}
+	cluster, err := provision.Create(provision.Options{Directory: t.TempDir(), Shards: [][]provision.Node{{node}}})
+	testkit.RequireNoError(t, err)
+	return cluster.Coordinators[0]
+}
+
+func runRootCommand(ctx context.Context, arguments ...string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetArgs(arguments)
+	err := root.ExecuteContext(ctx)
+	return output.String(), err
+}
+
 // A backup of release 2b44958 has nothing that identifies its cluster to a stopped coordinator.
 func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention(t *testing.T) {
-	createCoordinator := func() provision.Coordinator {
-		reserve := func() coordinator.Listener { return coordinator.Listener{Listen: testkit.ReserveAddress(t)} }
-		node := provision.Node{Name: "a", Ingest: reserve(), Peer: reserve(), API: reserve()}
-		cluster, err := provision.Create(provision.Options{Directory: t.TempDir(), Shards: [][]provision.Node{{node}}})
-		testkit.RequireNoError(t, err)
-		return cluster.Coordinators[0]
-	}
-	runCommand := func(ctx context.Context, arguments ...string) (string, error) {
-		var output bytes.Buffer
-		root := newRootCommand()
-		root.SetOut(&output)
-		root.SetArgs(arguments)
-		err := root.ExecuteContext(ctx)
-		return output.String(), err
-	}
-	source, target := createCoordinator(), createCoordinator()
+	source, target := createCoordinator(t), createCoordinator(t)
 	config, err := coordinator.LoadConfig(source.ConfigFile)
 	testkit.RequireNoError(t, err)
 	replicaConfig, err := config.LoadReplicaConfig()
@@ -42,7 +45,7 @@ func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention(t *testing.T) {
 	replicaConfig.AuthorityDigest = 0
 	ctx, cancel := context.WithCancel(t.Context())
 	exited := make(chan error, 1)
-	go func() { _, err := runCommand(ctx, "coordinator", "--config", source.ConfigFile); exited <- err }()
+	go func() { _, err := runRootCommand(ctx, "coordinator", "--config", source.ConfigFile); exited <- err }()
 	var backup bytes.Buffer
 	testkit.WaitUntil(t, func() error {
 		backup.Reset()
@@ -55,10 +58,10 @@ func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention(t *testing.T) {
 	testkit.RequireNoError(t, os.WriteFile(path, backup.Bytes(), 0o600))
 	testkit.RequireNoError(t, os.RemoveAll(target.DataDirectory))
 	arguments := []string{"restore", path, "--config", target.ConfigFile, "--accept-data-loss"}
-	if _, err := runCommand(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), "--retention") {
+	if _, err := runRootCommand(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), "--retention") {
 		t.Errorf("restore returned %v, expected a request for --retention", err)
 	}
-	output, err := runCommand(t.Context(), append(arguments, "--retention", "2h", "--report-retention-days", "90")...)
+	output, err := runRootCommand(t.Context(), append(arguments, "--retention", "2h", "--report-retention-days", "90")...)
 	testkit.RequireNoError(t, err)
 	if !strings.Contains(output, "does not name its cluster") {
 		t.Errorf("restore printed %q, expected a notice that it cannot check the cluster", output)
@@ -76,4 +79,34 @@ func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention(t *testing.T) {
 		t.Errorf("the restored shard has the retention %+v, expected %+v", actual, expected)
 	}
 	testkit.RequireNoError(t, node.Close())
+}
+
+func TestRestoreStreamsAScheduledBackup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a coordinator takes its first backup after 10 s")
+	}
+	files := createCoordinator(t)
+	config, err := coordinator.LoadConfig(files.ConfigFile)
+	testkit.RequireNoError(t, err)
+	config.Backups.Directory = t.TempDir()
+	testkit.RequireNoError(t, configfile.Save(files.ConfigFile, config))
+	ctx, cancel := context.WithCancel(t.Context())
+	exited := make(chan error, 1)
+	go func() { _, err := runRootCommand(ctx, "coordinator", "--config", files.ConfigFile); exited <- err }()
+	testkit.WaitUntil(t, func() error {
+		_, err := runRootCommand(ctx, "backups", "check", "--directory", t.TempDir(), "--config", files.ConfigFile)
+		return err
+	})
+	cancel()
+	testkit.RequireNoError(t, <-exited)
+	testkit.RequireNoError(t, os.RemoveAll(files.DataDirectory))
+	arguments := []string{"restore", "latest", "--scheduled", "--config", files.ConfigFile}
+	if _, err := runRootCommand(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), "--accept-data-loss") {
+		t.Errorf("restore returned %v, expected a request for --accept-data-loss", err)
+	}
+	_, err = runRootCommand(t.Context(), append(arguments, "--accept-data-loss")...)
+	testkit.RequireNoError(t, err)
+	if data, err := replica.Inspect(files.DataDirectory); err != nil || data.Name != "a" || data.LastIndex == 0 {
+		t.Errorf("the restored data is %+v with the error %v, expected the log of coordinator a", data, err)
+	}
 }

@@ -51,6 +51,15 @@ func newBackupsListCommand() *cobra.Command {
 	})
 }
 
+// findBackupToFetch returns the backup with id, which may be backups.LatestID, and prints which one that is.
+func findBackupToFetch(command *cobra.Command, repository *backups.Repository, id string) (backups.Backup, error) {
+	backup, err := repository.Find(command.Context(), id, time.Now())
+	if err == nil {
+		command.PrintErrf("Fetching %s.\n", backup.FormatID())
+	}
+	return backup, err
+}
+
 func newBackupsFetchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "fetch ID FILE --config FILE",
@@ -60,11 +69,10 @@ func newBackupsFetchCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	return setRepositoryAction(command, func(ctx context.Context, repository *backups.Repository, arguments []string) error {
-		backup, err := repository.Find(ctx, arguments[0], time.Now())
+		backup, err := findBackupToFetch(command, repository, arguments[0])
 		if err != nil {
 			return err
 		}
-		command.PrintErrf("Fetching %s.\n", backup.FormatID())
 		return writeBackupFile(command, arguments[1], func(output io.Writer) error { return repository.Fetch(ctx, backup, output) })
 	})
 }

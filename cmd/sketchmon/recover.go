@@ -9,9 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/display"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/errortype"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -49,7 +51,8 @@ func addLossFlag(command *cobra.Command) func(loss string, change func() error) 
 
 const copyNotice = `Run this on one coordinator of the shard only. It becomes a read-only copy. Stop the shard's
 other coordinators, start this one, and run "sketchmon recover activate". Then start the
-others, which set their data aside and copy its data.`
+others, which set their data aside and copy its data. In a restore drill, stop nothing and
+never activate the copy.`
 
 func newSkipProbeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -114,7 +117,8 @@ func newActivateCommand() *cobra.Command {
 read-only copy. This command takes the client's configuration, and can be repeated.
 
 It fails while any coordinator reaches a leader with the earlier data. Shard 0 needs every
-other shard, and adopts the changes that they have. A further shard needs only shard 0.`,
+other shard, and adopts the changes that they have. A further shard needs only shard 0.
+The exit code is 3 if another shard is unavailable, since that may be a copy too.`,
 		Args: cobra.NoArgs,
 	}
 	shardCount := command.Flags().Int("shards", 0, "`number` of shards in the cluster, including those that were added after a backup")
@@ -124,6 +128,15 @@ other shard, and adopts the changes that they have. A further shard needs only s
 		if err != nil {
 			return err
 		}
-		return s.printer.Print(display.NewActivation(activation))
+		if err := s.printer.Print(display.NewActivation(activation)); err != nil {
+			return err
+		}
+		// A copy that does not listen yet looks like a shard that is down.
+		for _, shard := range activation.Shards {
+			if shard.State == api.ShardUnavailable {
+				return errortype.Errorf(errPartial, "shard %d is unavailable, so a copy of it has not been activated", shard.Shard)
+			}
+		}
+		return nil
 	})
 }

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -112,5 +115,19 @@ func TestRecoveryCommands(t *testing.T) {
 		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "another certificate authority") {
 			t.Errorf("restore with %s printed %q and returned %v", flag, output, err)
 		}
+	}
+}
+
+func TestActivationWithAnUnavailableShardExitsAsPartial(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = w.Write([]byte(`{"shards": [{"shard": 0, "state": "active"}, {"shard": 1, "state": "unavailable"}]}`))
+	}))
+	defer server.Close()
+	root := newRootCommand()
+	root.SetOut(io.Discard)
+	root.SetArgs([]string{"recover", "activate", "--shards", "2", "--url", server.URL, "--token-file", testkit.WriteFile(t, "token", "secret")})
+	if err := root.ExecuteContext(t.Context()); selectExitCode(err) != exitPartial {
+		t.Errorf("the activation returned %v, expected the exit code %d", err, exitPartial)
 	}
 }

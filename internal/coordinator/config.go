@@ -191,6 +191,7 @@ const shardKey = "shard"
 // ReplicaMember describes the coordinator to its Raft group.
 func (c Config) ReplicaMember() replica.Member {
 	return replica.Member{Name: c.Name, Address: c.Peer.Address(), Metadata: c.describeRetention().AddToMetadata(map[string]string{
+		backups.IntervalKey:      c.Backups.FormatInterval(),
 		shardKey:                 strconv.Itoa(c.Shard),
 		member.NoRegionsKey:      strconv.FormatBool(c.NoRegions),
 		member.LayerKey:          c.Layer.Name.String(),

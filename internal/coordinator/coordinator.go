@@ -181,7 +181,8 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	recorder := epochs.NewRecorder(epochDependencies, shardEpochs.Cache, edges.Backfill.ListSpans)
 	scheduler := backups.NewScheduler(config.Backups, backups.Dependencies{
 		Shard: config.Shard, Member: newDialingConfig(config, options, secrets), WaitForIdleTime: shardEpochs.WaitForIdleTime,
-		ReadClock: self.ReadClock, Logger: self.Logger, Registerer: registry,
+		ListMembers: func() []replica.MemberStatus { return self.Node.Status().Members },
+		ReadClock:   self.ReadClock, Logger: self.Logger, Registerer: registry,
 	})
 	pulls := pulling.NewService(pulling.Dependencies{
 		Name: self.Name, Shard: self.Shard, Store: self.Store,

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,55 @@ func TestScheduledBackupSurvivesAFailureAndARestartAndRestores(t *testing.T) {
 		restored, err := c.Admin().Query(t.Context(), query.Request{Epoch: &answer.Epoch, Dimension: traffic.DstPort})
 		if err != nil || answer.Total == 0 || restored.Total != answer.Total {
 			t.Errorf("the restored answer is %+v with the error %v, expected the total %g", restored, err, answer.Total)
+		}
+	})
+}
+
+func TestShardExpectsBackupsUntilTheyAreDisabled(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{MemberCount: 3})
+		owner := c.Shards[0][0]
+		restartOwner := func(config backups.Config, expectedInterval time.Duration) {
+			t.Helper()
+			owner.Stop()
+			owner.Config.Backups = config
+			owner.Start()
+			time.Sleep(time.Minute)
+			status, err := c.Admin().Status(t.Context())
+			testkit.RequireNoError(t, err)
+			for index, node := range c.Shards[0] {
+				actual, backup := node.ReadMetric("sketchmon_coordinator_backup_interval_seconds"), status.Shards[0].Coordinators[index].Backup
+				if actual != expectedInterval.Seconds() || (backup != nil) != (expectedInterval > 0) {
+					t.Errorf("with %+v, %s has an interval of %g s and the status %v, expected %s", config, node.Config.Name, actual, backup, expectedInterval)
+				}
+			}
+		}
+		restartOwner(backups.Config{}, 0)
+		restartOwner(backups.Config{Directory: t.TempDir()}, time.Hour)
+		owner.EraseDisk() // A reissued machine has neither its data nor the key.
+		restartOwner(backups.Config{}, time.Hour)
+		restartOwner(backups.Config{IsDisabled: true}, 0)
+		restartOwner(backups.Config{}, 0)
+	})
+}
+
+func TestDrillOfAShardWithoutRegionsListsTheEdgesAndExplainsItsRefusal(t *testing.T) {
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+		testkit.RequireNoError(t, c.NewHost("a").Enroll(api.NewEdge{Region: "fra", Shard: new(1)}))
+		time.Sleep(time.Minute)
+		backup, err := c.Shards[0][0].TakeBackup()
+		testkit.RequireNoError(t, err)
+		drill, err := c.StartDrill(backup)
+		testkit.RequireNoError(t, err)
+		time.Sleep(20 * time.Second)
+		operator := drill.NewClient(c.Admin().Config().Token)
+		if edges, err := operator.Roster(t.Context()); err != nil || len(edges) != 1 {
+			t.Errorf("the drill lists %+v with the error %v, expected one edge", edges, err)
+		}
+		_, err = operator.Query(t.Context(), query.Request{Dimension: traffic.DstPort, Start: time.Now().Add(-time.Hour), End: time.Now()})
+		if err == nil || !strings.Contains(err.Error(), "is a restored copy of shard 0") {
+			t.Errorf("the query gives the error %v, expected it to name the copy", err)
 		}
 	})
 }

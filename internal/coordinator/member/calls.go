@@ -97,6 +97,9 @@ func (m *Member) newReadTransport(number int, timeout time.Duration) peer.Transp
 			return slices.ContainsFunc(m.Store.State().Catalog.Shard(number).Members, m.MayBeReachable)
 		}
 		if !mayBeReachable() {
+			if m.Node.IsCopy() {
+				return errortype.Errorf(errortype.ErrPeerUnreachable, "%s is a restored copy of shard %d, which does not call shard %d before an activation", m.Name, m.Shard, number)
+			}
 			return errortype.Errorf(errortype.ErrPeerUnreachable, "no coordinator of shard %d is reachable from %s", number, m.Name)
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)

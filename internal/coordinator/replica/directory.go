@@ -84,7 +84,12 @@ func (d *directory) hasData() (bool, error) {
 }
 
 // create builds the data under a temporary name and then makes it current.
-func (d *directory) create(fill func(*disk) error) error {
+func (d *directory) create(fill func(*disk) error) (err error) {
+	defer func() {
+		if err != nil { // The partial data may have filled the disk.
+			err = errors.Join(err, d.fs.RemoveAll(d.join(stagingName)))
+		}
+	}()
 	if err := d.fs.RemoveAll(d.join(stagingName)); err != nil {
 		return err
 	}

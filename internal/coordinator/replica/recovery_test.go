@@ -114,6 +114,9 @@ func TestBackupRestoresAGroup(t *testing.T) {
 			t.Fatalf("Restore accepted %s", description)
 		}
 	}
+	if _, err := os.Stat(filepath.Join(leader.config.Directory, stagingName)); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("after a failed restore, the status of %s has the error %v, expected that it does not exist", stagingName, err)
+	}
 	testkit.RequireNoError(t, restoreLeader(name, valid))
 	c.start(c.members...)
 	c.waitForVoters(c.members...)

@@ -24,6 +24,13 @@ func (r *Repository) CheckRestore(ctx context.Context, backup Backup, parent str
 	if err != nil {
 		return err
 	}
+	return r.Stream(ctx, backup, func(reader io.Reader) error {
+		return replica.Restore(filepath.Join(directory, "data"), name, reader, time.Now())
+	})
+}
+
+// Stream passes consume the output of Fetch, without storing it.
+func (r *Repository) Stream(ctx context.Context, backup Backup, consume func(io.Reader) error) error {
 	reader, writer := io.Pipe()
 	fetchResult := make(chan error, 1)
 	go func() {
@@ -31,7 +38,7 @@ func (r *Repository) CheckRestore(ctx context.Context, backup Backup, parent str
 		fetchResult <- err
 		writer.CloseWithError(err)
 	}()
-	restoreErr := replica.Restore(filepath.Join(directory, "data"), name, reader, time.Now())
-	reader.CloseWithError(restoreErr)
-	return cmp.Or(<-fetchResult, restoreErr)
+	consumeErr := consume(reader)
+	reader.CloseWithError(consumeErr)
+	return cmp.Or(<-fetchResult, consumeErr)
 }

@@ -25,6 +25,8 @@ type Config struct {
 	Interval        time.Duration `yaml:"interval,omitempty"`
 	// RetentionDays is how long the first backup of each day is kept. The others are kept for a day.
 	RetentionDays int `yaml:"retention_days,omitempty"`
+	// IsDisabled withdraws the schedule that the shard has recorded for this coordinator. A missing destination does not.
+	IsDisabled bool `yaml:"disabled,omitempty"`
 }
 
 // IsSet reports whether c has a destination.
@@ -33,8 +35,10 @@ func (c Config) IsSet() bool { return c.Directory+c.URL != "" }
 // Validate checks c without any I/O.
 func (c Config) Validate() error {
 	switch {
-	case c == Config{}:
+	case c == Config{IsDisabled: c.IsDisabled}:
 		return nil
+	case c.IsDisabled:
+		return errors.New("backups.disabled must be the only key of backups")
 	case (c.Directory == "") == (c.URL == ""):
 		return errors.New("backups needs either directory or url")
 	case c.CredentialsFile != "" && c.URL == "":
@@ -48,6 +52,20 @@ func (c Config) Validate() error {
 		return err
 	}
 	return nil
+}
+
+// IntervalKey is the key of FormatInterval in replica.Member.Metadata.
+const IntervalKey = "backup_interval"
+
+// FormatInterval returns what the coordinator publishes. It is empty, which keeps the published value, if its file lacks the key.
+func (c Config) FormatInterval() string {
+	switch {
+	case c.IsDisabled:
+		return time.Duration(0).String()
+	case c.IsSet():
+		return c.selectInterval().String()
+	}
+	return ""
 }
 
 func (c Config) selectInterval() time.Duration { return cmp.Or(c.Interval, defaultInterval) }

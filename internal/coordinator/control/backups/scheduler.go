@@ -29,6 +29,8 @@ type Dependencies struct {
 	Shard int
 	// Member is the coordinator whose state is copied.
 	Member replica.Config
+	// ListMembers returns the members of the shard.
+	ListMembers func() []replica.MemberStatus
 	// WaitForIdleTime returns once reading the state would delay no live answer.
 	WaitForIdleTime func(context.Context) error
 	ReadClock       func() time.Time
@@ -57,16 +59,13 @@ type Scheduler struct {
 // NewScheduler returns a scheduler that does nothing unless config.IsSet.
 func NewScheduler(config Config, dependencies Dependencies) *Scheduler {
 	s := &Scheduler{Dependencies: dependencies, config: config}
-	var interval time.Duration
-	if config.IsSet() {
-		s.status.Store(&Status{})
-		interval = config.selectInterval()
-	}
+	s.status.Store(&Status{})
 	factory := promauto.With(s.Registerer)
 	const prefix = "sketchmon_coordinator_backup_"
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "timestamp_seconds", Help: "The start of this coordinator's newest scheduled backup, or 0."},
-		func() float64 { return float64(max(cmp.Or(s.ReadStatus(), &Status{}).Time.Unix(), 0)) })
-	factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "interval_seconds", Help: "The value of backups.interval, or 0 without scheduled backups."}).Set(interval.Seconds())
+		func() float64 { return float64(max(s.status.Load().Time.Unix(), 0)) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "interval_seconds", Help: "The interval at which the shard expects backups, or 0 if it expects none."},
+		func() float64 { return s.findExpectedInterval().Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "sent_bytes_total", Help: "Bytes that scheduled backups have written to their destination."},
 		func() float64 { return float64(s.usage.sentBytes.Load()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "repaired_blocks_total", Help: "Stored blocks that a backup could not read back, and has written again."},
@@ -74,8 +73,26 @@ func NewScheduler(config Config, dependencies Dependencies) *Scheduler {
 	return s
 }
 
-// ReadStatus returns nil if no backups are scheduled.
-func (s *Scheduler) ReadStatus() *Status { return s.status.Load() }
+// findExpectedInterval returns this coordinator's interval, or else the longest that a member has published, or 0.
+// A published one outlasts its coordinator and that one's file, so backups cannot end unreported.
+func (s *Scheduler) findExpectedInterval() (longest time.Duration) {
+	if s.config.IsSet() {
+		return s.config.selectInterval()
+	}
+	for _, member := range s.ListMembers() {
+		interval, _ := time.ParseDuration(member.Metadata[IntervalKey]) // A member that has never had a schedule publishes none.
+		longest = max(longest, interval)
+	}
+	return longest
+}
+
+// ReadStatus returns nil if the shard expects no backups.
+func (s *Scheduler) ReadStatus() *Status {
+	if s.findExpectedInterval() == 0 {
+		return nil
+	}
+	return s.status.Load()
+}
 
 // Run takes backups until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) {
