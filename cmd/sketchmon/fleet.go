@@ -213,6 +213,16 @@ which changes may be lost stay partial, unless you pass --nothing-lost.`,
 	})
 }
 
+// warnOfRulesOfEdges names each alert rule whose scope is one of the edges in s.arguments.
+func warnOfRulesOfEdges(ctx context.Context, command *cobra.Command, s *session) {
+	state, _ := s.client.Alerts(ctx) // The removal has succeeded, and such a rule reports an error of its own.
+	for _, rule := range state.Rules {
+		if slices.Contains(s.arguments, rule.Edge) {
+			command.PrintErrf("Alert rule %s names the edge %s, and has an error until you change it with `sketchmon alerts set`.\n", rule.Name, rule.Edge)
+		}
+	}
+}
+
 func newFleetRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove EDGE...", Short: "Remove edges and revoke their credentials", Args: cobra.MinimumNArgs(1)}
 	asOf := command.Flags().String("as-of", "", "`time` or age at which the edges' traffic ended; it cannot precede their last summaries")
@@ -225,6 +235,7 @@ func newFleetRemoveCommand() *cobra.Command {
 			err = s.client.RemoveEdges(ctx, s.arguments)
 		}
 		if err == nil {
+			warnOfRulesOfEdges(ctx, command, s)
 			_, err = fmt.Fprintln(s.printer.Output, message)
 			reportPendingRevocation(ctx, s, command)
 		}

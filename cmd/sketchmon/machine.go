@@ -33,6 +33,7 @@ func newMachineWaitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "wait MACHINE", Short: "Wait until every coordinator of MACHINE is healthy, and its leaders have returned", Args: cobra.ExactArgs(1)}
 	timeout := command.Flags().Duration("timeout", 10*time.Minute, "fail after this `duration`")
 	return setClientAction(command, false, func(ctx context.Context, s *session) error {
+		var printedCause string
 		for deadline := time.Now().Add(*timeout); ; {
 			health, err := s.client.ReadMachineHealth(ctx, s.arguments[0])
 			if err != nil && selectExitCode(err) != exitUnavailable {
@@ -43,6 +44,10 @@ func newMachineWaitCommand() *cobra.Command {
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Every coordinator of machine %s is healthy.\n", health.Machine)
 				return err
+			}
+			if cause := err.Error(); cause != printedCause {
+				command.PrintErrf("Waiting for machine %s:\n%s\n", s.arguments[0], cause)
+				printedCause = cause
 			}
 			if time.Now().After(deadline) || !wait.Sleep(ctx, time.Second) {
 				return fmt.Errorf("machine %s is not healthy yet:\n%w", health.Machine, err)

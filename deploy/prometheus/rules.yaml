@@ -87,13 +87,13 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} accuracy targets are unmet, limited by a budget. sketchmon status says which."
+          summary: "{{ $value }} accuracy targets are unmet. sketchmon status names each limit, such as a budget or an exporter's sampling rate."
       - alert: SketchmonPlanStale
         expr: min by (job) (sketchmon_plan_data_age_seconds) > 60
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Sampling rates are planned from load reports that are {{ $value | humanizeDuration }} old.
+          summary: Sampling rates are planned from load reports that are {{ $value | humanizeDuration }} old on average. A busy edge has stopped reporting, or the planner is stalled.
       - alert: SketchmonBacklogNotDraining
         expr: sum(sketchmon_ingest_backlog_summaries) > 0 and sum(sketchmon_ingest_backlog_summaries) >= sum(sketchmon_ingest_backlog_summaries offset 5m)
         for: 5m
@@ -121,7 +121,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Shard {{ $labels.shard }} has no recent backup. The log of the coordinator that takes them has the cause, unless none has the key backups.
+          summary: Shard {{ $labels.shard }} has no recent backup. The log of the coordinator that takes them has the cause, unless none has the key backups, as after a reissue.
       - alert: SketchmonCertificateExpiring
         expr: sketchmon_coordinator_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warning}

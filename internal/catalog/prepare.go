@@ -67,7 +67,7 @@ func (c *Catalog) PrepareEnrollment(requested []Edge, currentEpoch traffic.Epoch
 			}
 			edge.FirstEpoch, nextID = min(lostEpoch, cmp.Or(edge.FirstEpoch, lostEpoch)), max(nextID, edge.ID+1)
 		default:
-			return nil, fmt.Errorf("%w: the credential of edge %q, with ID %d, is revoked or belongs to another cluster; delete it to issue a new one",
+			return nil, fmt.Errorf("%w: the credential of edge %q, with ID %d, is revoked or belongs to another cluster; if the edge is retired, leave it out, and otherwise delete the credential to issue a new one",
 				ErrConflict, edge.Name, edge.ID)
 		}
 		added = append(added, edge)

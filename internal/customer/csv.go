@@ -88,6 +88,9 @@ func (b *Builder) addRow(row *csvtable.Row) error {
 	if err != nil {
 		return fmt.Errorf("prefix %q is not an IP address or a CIDR prefix such as 192.0.2.0/24", text)
 	}
+	if row.Text(maskColumn) != "" && !strings.HasSuffix(text, "/"+readPrefixLength(row)) {
+		return fmt.Errorf("prefix %q contradicts its prefix length %q", text, row.Text(maskColumn))
+	}
 	for _, protocol := range protocols {
 		if ports.isSet && protocol != traffic.None && !traffic.HasPorts(uint8(protocol-1)) {
 			return fmt.Errorf("protocol %s has no ports, so port %s would match nothing", formatProtocol(protocol), ports)

@@ -130,3 +130,9 @@ func TestMapThatNoEdgeWouldDownloadIsRefused(t *testing.T) {
 		t.Errorf("the error is %v, expected a refusal for the size of the names", err)
 	}
 }
+
+func TestMaskThatContradictsItsPrefixIsRefused(t *testing.T) {
+	if _, err := ReadCSV(strings.NewReader("subnet,mask,customer\n10.0.0.0/8,255.255.0.0,a\n"), nil); err == nil || !strings.Contains(err.Error(), "contradicts") {
+		t.Errorf("ReadCSV returned %v, expected an error that names the contradiction", err)
+	}
+}

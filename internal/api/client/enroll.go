@@ -96,7 +96,7 @@ func (c *Client) RotateCredentials(ctx context.Context, names []string, director
 }
 
 func newForeignCredentialError(directory, name string) error {
-	return fmt.Errorf("%s is revoked or belongs to another cluster; delete it to issue a new credential", CredentialPath(directory, name))
+	return fmt.Errorf("%s is revoked or belongs to another cluster; if the edge is retired, leave it out of the command or its file, and otherwise delete the credential to issue a new one", CredentialPath(directory, name))
 }
 
 // checkRetainedSettings reports an edge that was enrolled earlier with another rate or other directions, which it keeps.

@@ -117,7 +117,7 @@ func NewDryRun(run alert.DryRun) *Document {
 	}
 	d.addTable([]string{"WOULD FIRE", "KEY", "SINCE", ">DURATION", "UNIT", ">THRESHOLD", ">PEAK", ""}, rows)
 	for _, rule := range slices.Sorted(maps.Keys(run.Errors)) {
-		d.addLine("Rule %s may lack alerts, first at %s", rule, run.Errors[rule])
+		d.addLine("Rule %s may lack alerts: %s", rule, run.Errors[rule])
 	}
 	return d
 }

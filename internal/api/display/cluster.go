@@ -57,7 +57,7 @@ func NewStatus(status api.Status, now time.Time) *Document {
 	d.addLine("Customers:    %s with %s prefixes", formatCount(status.Customers.CustomerCount), formatCount(status.Customers.PrefixCount))
 	if status.Allocation != nil {
 		plan := new(status.Allocation.SumDirections())
-		d.addLine("Load:         %s packets/s, from %s reporting edges, %.1f s old",
+		d.addLine("Load:         %s packets/s, from %s reporting edges; the last reports of all edges, weighted by load, are %.1f s old",
 			formatQuantity(plan.Load.Expected, ""), formatCount(plan.ReportingEdgeCount), plan.DataAgeSeconds)
 		if egress := status.Allocation.Egress; egress != nil {
 			d.addLine("Egress:       %s packets/s, from %s reporting edges", formatQuantity(egress.Load.Expected, ""), formatCount(egress.ReportingEdgeCount))

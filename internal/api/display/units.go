@@ -39,6 +39,7 @@ func formatCount(count int) string { return humanize.Comma(int64(count)) }
 
 func formatPercent(share float64) string {
 	if percent := 100 * share; percent > 0 && percent < 9.95 {
+		percent = max(percent, 0.0001) // A smaller one would read as 0.
 		return fmt.Sprintf("%.*f%%", min(1-int(math.Floor(math.Log10(percent))), 4), percent)
 	}
 	return fmt.Sprintf("%.0f%%", 100*share)

@@ -223,7 +223,7 @@ func (u *Uplink) waitForRelay(l *link) (isOpen bool) {
 // recordRelayFailure makes l skip the relay at address. If the relay itself has failed, so do the other links, and those that use it leave it.
 func (u *Uplink) recordRelayFailure(l *link, address string, err error) {
 	u.relayLog.Do(func() {
-		u.config.Logger.Warn("relay failed; trying the next route", "relay", address, "address", l.address, "error", err)
+		u.config.Logger.Warn("the relay, or the coordinator behind it, has failed; trying the next route", "relay", address, "address", l.address, "error", err)
 	})
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

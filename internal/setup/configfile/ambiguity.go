@@ -14,6 +14,8 @@ import (
 var (
 	// leadingZeroNumber is octal in YAML 1.1 and to the decoder, but decimal in YAML 1.2.
 	leadingZeroNumber = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
+	// dottedThousandsNumber is a thousand times larger to a reader who separates thousands by dots.
+	dottedThousandsNumber = regexp.MustCompile(`^[-+]?[1-9][0-9]{0,2}\.000$`)
 	// numberSignText is a comment that probably continues a name, as in "Acme #1".
 	numberSignText = regexp.MustCompile(`^#[0-9]`)
 )
@@ -92,6 +94,8 @@ func checkScalar(node *yaml.Node, name string, kind reflect.Kind) error {
 		problem = "starts with !, which YAML reads as a tag; " + quoteHint
 	case isPlain && isNumber && leadingZeroNumber.MatchString(node.Value):
 		problem = fmt.Sprintf("is %s, which may be octal or decimal; remove the leading zeros", node.Value)
+	case isNumber && dottedThousandsNumber.MatchString(node.Value):
+		problem = fmt.Sprintf("is %s, whose dot may separate thousands; remove the dot, or the zeros with it", node.Value)
 	case isPlain && kind == reflect.String && numberSignText.MatchString(node.LineComment):
 		problem = "ends before its #, which YAML reads as the start of a comment; " + quoteHint + ", or put a space after #"
 	default:

@@ -17,11 +17,16 @@ func TestLoadNamesTheLineAndTheMistake(t *testing.T) {
 		"retention: 2 days":    "line 1: `2 days` is not a duration",
 		"retention: 30":        "line 1: `30` is not a duration",
 		"urls: https://a:7700": "line 1: expected a list",
+		"{share: 1,000,000}":   "line 1: a number has thousands separators",
+		"share: 1.000":         "line 1: share is 1.000, whose dot may separate thousands",
+		`share: "0.05"`:        "line 1: `0.05` is in quotes",
+		"interface: [a, b]":    "line 1: expected one text, not a list",
 	} {
 		var target struct {
 			Share     float64
 			Retention time.Duration
 			URLs      []string
+			Interface string
 		}
 		if err := WriteFile(path, []byte(text)); err != nil {
 			t.Fatal(err)
