@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/ingestclient"
 	"github.com/rivermark/sketchmon/internal/network"
@@ -72,7 +73,7 @@ func (r *relay) runStream(ctx context.Context, u *upstream) (wasAccepted bool, _
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &coordinatorStream{relay: r, address: u.address, ctx: ctx, wakeup: make(chan struct{}, 1), channels: map[uint64]*edgeConnection{}}
-	s.bundler = newBundler(s)
+	s.bundler, s.openedAt = newBundler(s), time.Now()
 	s.watchdog = time.AfterFunc(silenceTimeout, func() { cancel(errSilent) })
 	defer s.watchdog.Stop()
 	socket, err := r.Dial(ctx, u.address)
@@ -80,7 +81,7 @@ func (r *relay) runStream(ctx context.Context, u *upstream) (wasAccepted bool, _
 		return false, err
 	}
 	defer socket.Close()
-	counted := network.CountingConn{Conn: congestionConn{socket, s.recordBlockedWrite}, SentBytes: r.metrics.sentBytes}
+	counted := network.CountingConn{Conn: congestionConn{socket, s}, SentBytes: r.metrics.sentBytes}
 	if s.connection, err = ingestclient.NewConnection(u.address, counted, r.coordinatorTLS); err != nil {
 		return false, err
 	}
@@ -253,13 +254,22 @@ func (s *coordinatorStream) sendBatches(call ingestpb.Ingest_RelayClient) {
 		if canWait {
 			wait.Sleep(s.ctx, batchDelay)
 		}
-		if frames := s.takeBatch(); len(frames) > 0 && call.Send(s.relay.codec.BuildBatch(frames)) != nil {
+		frames := s.takeBatch()
+		if len(frames) == 0 {
+			continue
+		}
+		batch := s.relay.codec.BuildBatch(frames)
+		size := proto.Size(batch)
+		s.mutex.Lock()
+		s.unwrittenBytes += size
+		s.mutex.Unlock()
+		if call.Send(batch) != nil {
 			return
 		}
 	}
 }
 
-// takeBatch signals s.wakeup if it leaves a frame.
+// takeBatch signals s.wakeup if it takes some frames, but not all.
 func (s *coordinatorStream) takeBatch() (frames []*ingestpb.RelayFrame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -267,11 +277,7 @@ func (s *coordinatorStream) takeBatch() (frames []*ingestpb.RelayFrame) {
 		s.deferral.Stop()
 		s.deferral = nil
 	}
-	bulkBytes := relaylink.BatchBytes
-	if time.Since(s.congestedAt) < congestionDuration {
-		bulkBytes = congestedBulkBytes
-	}
-	if frames = s.unsent.takeBatch(bulkBytes); !s.unsent.isEmpty() {
+	if frames = s.unsent.takeBatch(s.limitBulkBytes()); len(frames) > 0 && !s.unsent.isEmpty() {
 		wait.SendSignal(s.wakeup)
 	}
 	return frames

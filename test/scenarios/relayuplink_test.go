@@ -91,7 +91,7 @@ func (s *meteredSite) expectRelayedRows(t *testing.T, first traffic.Epoch) {
 func TestEdgesStayOnARelayWhoseUplinkIsFull(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
-		const bytesPerSecond = 12_000
+		const bytesPerSecond = 4000
 		s := newMeteredSite(t)
 		s.relay.Config.Dial = observeWrites(s.relay.Config.Dial, func(_ string, byteCount int) {
 			time.Sleep(time.Duration(byteCount) * time.Second / bytesPerSecond)

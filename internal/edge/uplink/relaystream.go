@@ -31,8 +31,9 @@ const (
 	// While an edge waits for a reply, it pings its relay every pingInterval, and gives up after maxUnansweredPingCount
 	// pings without any frame. Counting pings, and not time, keeps a pause of the edge from passing for one of the relay.
 	pingInterval, maxUnansweredPingCount = 250 * time.Millisecond, 4
-	// relayHandshakeTimeout covers TCP and TLS within the site, and channelOpenTimeout also two round trips to the coordinator.
-	relayHandshakeTimeout, channelOpenTimeout = 2 * time.Second, 8 * time.Second
+	// relayHandshakeTimeout covers TCP and TLS within the site, and channelOpenTimeout also two round trips to the coordinator,
+	// which wait behind bundles on a full uplink. Pings detect a dead relay sooner.
+	relayHandshakeTimeout, channelOpenTimeout = 2 * time.Second, silenceTimeout
 	// A write may take relayWriteTimeout, and as long again for each relayWriteBytes.
 	relayWriteTimeout, relayWriteBytes = 1500 * time.Millisecond, 2 << 20
 )
