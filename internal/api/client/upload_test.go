@@ -20,6 +20,7 @@ func TestLargeCustomerMapIsSentCompressed(t *testing.T) {
 	var requestCount atomic.Int32
 	var receivedBytes atomic.Int64
 	url := startFaultyServer(t, &requestCount, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
 		if r.Method != http.MethodPut {
 			_, _ = io.WriteString(w, "1") // The catalog's version.
 			return
