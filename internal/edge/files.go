@@ -67,6 +67,15 @@ func readChecksummedFile(path string) ([]byte, error) {
 	return removeChecksum(readFileWithin(path, DiskTimeout))
 }
 
+// loadChecksummedFile passes the data of writeChecksummedFile, or an error, to apply. If that takes over
+// DiskTimeout, it returns false, and apply runs on another goroutine once the disk has responded.
+func loadChecksummedFile(path string, apply func(data []byte, err error)) (isDone bool) {
+	return wait.RunWithin(DiskTimeout, func() error {
+		apply(removeChecksum(os.ReadFile(path)))
+		return nil
+	}) == nil
+}
+
 // removeChecksum takes the results of reading a file of writeChecksummedFile, and returns its data.
 func removeChecksum(data []byte, err error) ([]byte, error) {
 	if err != nil {

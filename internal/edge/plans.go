@@ -26,15 +26,21 @@ const (
 
 type controllerStates [traffic.DirectionCount]controller.State
 
-// restorePlans gives the controllers the stored states.
+// restorePlans gives the controllers the stored states. On a slow disk they follow the built-in plan until then.
 func (e *edge) restorePlans() {
+	loadChecksummedFile(filepath.Join(e.DataDirectory, plansFileName), e.applyStoredPlans)
+}
+
+// applyStoredPlans takes the result of reading plansFileName. It skips a controller that has a coordinator's plan.
+func (e *edge) applyStoredPlans(data []byte, err error) {
 	var states controllerStates
-	data, err := readChecksummedFile(filepath.Join(e.DataDirectory, plansFileName))
 	if err == nil {
 		err = json.Unmarshal(data, &states)
 	}
+	e.controllerMutex.Lock()
+	defer e.controllerMutex.Unlock()
 	for _, input := range e.inputs {
-		if err == nil {
+		if err == nil && input.controller.ExportState().Plan == nil {
 			err = input.controller.RestoreState(states[input.direction])
 		}
 	}

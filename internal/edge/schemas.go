@@ -54,21 +54,39 @@ func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger
 		changed:   make(chan struct{}, 1),
 		writeFile: writeChecksummedFile,
 	}
-	data, err := readChecksummedFile(s.path)
-	if err == nil {
-		s.configuration, err = decodeConfiguration(data)
-	}
-	if err == nil {
-		err = s.loadMaps(s.configuration, func(uint64, []byte) ([]byte, error) { return nil, fs.ErrNotExist })
-	}
-	if errors.Is(err, fs.ErrNotExist) && s.configuration == nil {
+	var isAbsent bool
+	isDone := loadChecksummedFile(s.path, func(data []byte, err error) {
+		isAbsent = errors.Is(err, fs.ErrNotExist)
+		if err == nil {
+			err = s.applyStored(data)
+		}
+		if err != nil && !isAbsent {
+			logger.Warn("the stored configuration is unreadable; waiting for a coordinator's", "error", err)
+		}
+	})
+	switch {
+	case !isDone:
+		logger.Warn("the disk does not respond; the edge counts no customer until it does, or a coordinator sends the configuration")
+	case isAbsent:
 		if s.lastMap = cache.loadNewestStored(); s.lastMap == nil {
 			logger.Info("the edge has no configuration yet; it counts no customer until it reaches a coordinator")
 		}
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("the stored configuration is unreadable; waiting for a coordinator's", "error", err)
+	default:
+		_ = s.loadMaps(s.getConfiguration(), func(uint64, []byte) ([]byte, error) { return nil, fs.ErrNotExist }) // run repeats it, and logs the error.
 	}
 	return s
+}
+
+// applyStored takes the content of the configuration's file, unless a leader has sent a configuration meanwhile.
+func (s *schemaStore) applyStored(data []byte) error {
+	stored, err := decodeConfiguration(data)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil && !s.isFromLeader {
+		s.configuration = stored
+		wait.SendSignal(s.changed)
+	}
+	return err
 }
 
 // acceptsUnverifiedClock reports whether the newest configuration states that the shard reads summary.MarkClockUnverified.
