@@ -33,7 +33,7 @@ func (m *messageReader) amendSince(confirmedTime time.Time) {
 // amendOutage amends the earlier epochs since lastArrival, after which the domain of m may have lost any number of records.
 func (m *messageReader) amendOutage(lastArrival time.Time) {
 	if m.isCounted(m.exporter) && m.domain.mayHaveTraffic() {
-		m.amendments.AmendSince(lastArrival, m.findSilenceTimeout(m.exporter), m.recorder.Settings().Epoch)
+		m.amendments.AmendSince(lastArrival, m.findMaxUnprovedSilence(m.exporter, m.domain), m.recorder.Settings().Epoch)
 	}
 }
 
@@ -42,10 +42,21 @@ func (r *Receiver) amendSilence(e *exporter, d *domain, s telemetry.Silence, epo
 	if d.activity.LastSeen.IsZero() {
 		s.Start = d.checkpoint.Time
 	}
-	if d.mayHaveTraffic() && s.Start != d.amendedSilence {
-		d.amendedSilence = s.Start
-		r.amendments.AmendSince(s.Start, max(r.findSilenceTimeout(e), telemetry.GapFactor*d.Heartbeat.Interval), epoch)
+	// After a restart of the edge, d passes for idle again.
+	if runStart := findLater(s.Start, e.activity.FirstSeen); d.mayHaveTraffic() && runStart != d.amendedSilence {
+		d.amendedSilence = runStart
+		r.amendments.AmendSince(s.Start, r.findMaxUnprovedSilence(e, d), epoch)
+		r.amendments.AmendSince(runStart, r.findMaxUnprovedSilence(e, d), epoch)
 	}
+}
+
+// findMaxUnprovedSilence returns the longest silence of d whose epochs can be neither missing nor bounded by MaxPacketRate.
+// Beside another domain, d has its earlier load until it is dead. See checkDomains.
+func (r *Receiver) findMaxUnprovedSilence(e *exporter, d *domain) time.Duration {
+	if len(e.domains) == 1 || e.config.MaxPacketRate > 0 {
+		return r.findSilenceTimeout(e)
+	}
+	return max(r.findSilenceTimeout(e), telemetry.MaxEvidenceDelay, telemetry.GapFactor*d.Heartbeat.Interval)
 }
 
 // mayHaveTraffic reports whether the lost datagrams of d may have had records with counters.
@@ -62,7 +73,7 @@ func (d *domain) mayHaveTraffic() bool {
 func (r *Receiver) amendGaps(e *exporter, unfinished traffic.Epoch) {
 	for _, d := range e.domains {
 		if c := d.sequence.chosen(); r.isCounted(e) && d.mayHaveTraffic() {
-			c.gaps.Amend(r.amendments, r.findSilenceTimeout(e), unfinished)
+			c.gaps.Amend(r.amendments, r.findMaxUnprovedSilence(e, d), unfinished)
 		}
 	}
 }

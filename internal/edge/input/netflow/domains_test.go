@@ -3,12 +3,14 @@ package netflow
 import (
 	"cmp"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
 	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
 	"github.com/rivermark/sketchmon/internal/testkit"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // lineCards numbers the datagrams of each domain of one exporter.
@@ -154,4 +156,48 @@ func TestNewDomainReplacesAnotherBesideARestartedOptionsDomain(t *testing.T) {
 	}
 	cards.sendEpoch(b, 512)
 	b.assertEpoch("complete", 100)
+}
+
+// Domain 2 stops after epoch 0, and its template interval is unknown, so its earlier load stands for the loss for an hour.
+func TestLongOutageOfADomainAmendsEveryEpochWithAnAssumedLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		epochCount  traffic.Epoch
+		resume      func(*bench, lineCards)
+		expectedEnd traffic.Epoch
+	}{
+		"gap":     {20, func(b *bench, cards lineCards) { cards[2] += 1000; cards.sendEpoch(b, 1, 2) }, 21},
+		"restart": {20, func(b *bench, cards lineCards) { cards[2] = 0; cards.sendEpoch(b, 1, 2) }, 21},
+		"death":   {370, func(b *bench, cards lineCards) { cards.sendEpoch(b, 1) }, 360},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, cards := newBench(t, packets), lineCards{2: 5000}
+			b.send(cards.buildDatagram(1), cards.buildDatagram(2))
+			b.finishEpoch()
+			for range test.epochCount {
+				cards.sendEpoch(b, 1)
+				b.finishEpoch()
+			}
+			test.resume(b, cards)
+			b.finishEpoch()
+			b.assertAmendments(0, test.expectedEnd)
+		})
+	}
+}
+
+// Domain 2 stopped long before the edge's restart, and has its stored load until it is dead again.
+func TestDomainThatIsDeadAcrossARestartAmendsTheEpochsSinceThat(t *testing.T) {
+	config, cards := newBench(t, packets).receiver.config, lineCards{}
+	config.DataDirectory = t.TempDir()
+	b := startBench(t, config, firstEpoch)
+	b.send(cards.buildDatagram(1), cards.buildDatagram(2))
+	b.finishEpoch()
+	testkit.RequireNoError(t, b.receiver.SaveState())
+	b = startBench(t, config, firstEpoch+1000)
+	for range 370 {
+		cards.sendEpoch(b, 1)
+		b.finishEpoch()
+	}
+	if spans := b.receiver.amendments.Spans; !slices.Contains(spans, traffic.EpochSpan{First: firstEpoch + 1000, End: firstEpoch + 1360}) {
+		t.Errorf("the amendments are %v, expected the hour from epoch %d", spans, firstEpoch+1000)
+	}
 }

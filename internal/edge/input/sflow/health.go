@@ -78,7 +78,7 @@ func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch, isStop
 		amendments = new(telemetry.Amendments)
 	}
 	for _, e := range r.exporters {
-		e.gaps.Amend(amendments, r.config.SilenceTimeout, amendedEnd)
+		e.gaps.Amend(amendments, r.findMaxUnprovedSilence(e), amendedEnd)
 		if e.sequence.isStarted && e.checkpoint.Update(e.sequence.highest+1, e.sequenceTime, unfinished, isStopping) {
 			r.isEvidenceChanged = true
 		}
@@ -142,6 +142,11 @@ func (r *Receiver) isStopped(e *exporter, epoch traffic.Epoch, now time.Time) bo
 	return s.IsOverdue(now) && e.affectsEpoch(s, end) || end.Sub(s.Start) > r.config.SilenceTimeout
 }
 
+// findMaxUnprovedSilence returns the longest silence in which e can pass for idle.
+func (r *Receiver) findMaxUnprovedSilence(e *exporter) time.Duration {
+	return max(r.config.SilenceTimeout, telemetry.GapFactor*e.heartbeat.Interval)
+}
+
 // addSilenceLoss adds the part of s, a silence of e, that lies in epoch before end. While e may only be idle,
 // its earlier load stands for that loss. Once it is dead, only MaxPacketRate bounds it.
 func (r *Receiver) addSilenceLoss(loss *epochLoss, e *exporter, s telemetry.Silence, epoch traffic.Epoch, end time.Time) {
@@ -150,7 +155,7 @@ func (r *Receiver) addSilenceLoss(loss *epochLoss, e *exporter, s telemetry.Sile
 		(!e.hasCounterSample || e.heartbeat.IsOverdue(duration, r.config.SilenceTimeout))
 	if isDead && s.Start != e.amendedSilence {
 		e.amendedSilence = s.Start
-		r.amendments.AmendSince(s.Start, max(r.config.SilenceTimeout, telemetry.GapFactor*e.heartbeat.Interval), epoch)
+		r.amendments.AmendSince(s.Start, r.findMaxUnprovedSilence(e), epoch)
 	}
 	switch weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout)); {
 	case e.device.config.MaxPacketRate > 0:

@@ -301,3 +301,13 @@ func TestCrashAmendsOnlyAnEpochThatEndedInSilence(t *testing.T) {
 		assertAmendments(t, restarted, 1, expectedEnd)
 	}
 }
+
+// The second agent polls every 50 s, and its datagrams from second 55 to 145 are lost. It is never dead.
+func TestOutageBeyondTheSilenceTimeoutAmendsEveryEpochWithAnAssumedLoad(t *testing.T) {
+	receiver := newTestReceiver(Config{})
+	polled := generateSeries(otherAgent, 1, 0, 161, 0.125, func(index uint32) [][]byte {
+		return [][]byte{testSample, emptyCounters}[:2-min(index%400, 1)]
+	})
+	replayEpochs(receiver, 16, buildSteadySeries(testAgent, 1, 0, 161), slices.Delete(polled, 55*8, 145*8))
+	assertAmendments(t, receiver, 5, 14)
+}

@@ -260,7 +260,7 @@ func (r *Receiver) addInterruption(e *exporter, s telemetry.Silence, end time.Ti
 	if e.device.config.MaxPacketRate == 0 {
 		amendedEnd++ // The earlier load is no bound of an outage.
 	}
-	r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, amendedEnd)
+	r.amendments.AmendSince(s.Start, r.findMaxUnprovedSilence(e), amendedEnd)
 	r.addSilenceLoss(r.findLoss(epoch), e, s, epoch, end)
 }
 
