@@ -32,7 +32,7 @@ const (
 
 // Controller holds the state behind one edge's rates. Until a plan arrives it follows a built-in one.
 type Controller struct {
-	// exporterRate is that of the last sealed epoch.
+	// exporterRate is that of the last sealed epoch that had one.
 	exporterRate float64
 	tracker      forecast.Tracker
 	// unplannedPeak is the highest load, in packets per epoch, that no plan has accounted for.

@@ -197,3 +197,14 @@ func TestEdgeRefusesAPlanThatLeavesItNoSamples(t *testing.T) {
 		t.Errorf("ApplyPlan() = %v under an edge budget of 1 sample/s, expected nil", err)
 	}
 }
+
+// An edge also seals summaries without a measurement: for a skipped epoch, and as the replacement of each held summary.
+func TestSummaryWithoutAnExporterRateKeepsTheProbability(t *testing.T) {
+	c := New()
+	c.ChooseRounding(firstEpoch, 1000, 1, 100)
+	expected := c.ChooseProbability(firstEpoch + 2)
+	c.ChooseRounding(firstEpoch, 0, 0, 0)
+	if actual := c.ChooseProbability(firstEpoch + 2); actual != expected {
+		t.Errorf("the probability is %g, expected %g", actual, expected)
+	}
+}

@@ -37,9 +37,12 @@ type Rounding struct {
 
 // ChooseRounding returns the arguments for sealing an epoch that has ended, given its
 // measured packet count and the probability and exporter rate really used. The quantum
-// follows the epoch's real load, which is independent of what was sampled.
+// follows the epoch's real load, which is independent of what was sampled. An exporterRate
+// of 0 states none, as in the replacement of a held summary, and leaves the previous one.
 func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, probability, exporterRate float64) Rounding {
-	c.exporterRate = max(exporterRate, 1)
+	if exporterRate > 0 {
+		c.exporterRate = max(exporterRate, 1)
+	}
 	load := float64(packetCount)
 	if c.isPlanCurrent() {
 		// The epoch's summary tells a coordinator its load. Observing nothing lets an old peak expire.
