@@ -119,8 +119,8 @@ func TestEpochOverThresholdReplacesTheRuleOfAWindow(t *testing.T) {
 		f.firstEpoch = traffic.EpochAt(f.now)
 		f.sendTraffic(20*time.Second, 0.1)
 		epoch := traffic.EpochAt(f.now)
-		collector := apitest.NewCollector(t, epoch, attack.Shapes[0].Generate.Modify(func(p *attack.Packet, _ *rand.Rand) {
-			p.Source, p.Destination = netip.MustParseAddr("2001:db8:ff::1"), netip.MustParseAddr("2001:db8::1")
+		collector := apitest.NewCollector(t, epoch, attack.Shapes[0].Generate.Modify(func(p *attack.Packet, random *rand.Rand) {
+			p.Source, p.Destination = netip.MustParseAddr(fmt.Sprintf("2001:db8:%x::1", random.IntN(1<<16))), netip.MustParseAddr("2001:db8::1")
 		}))
 		drawEpochs := collector.Draw
 		collector.Draw = func(ctx context.Context, scope aggregate.Scope, query draw.Query) (draw.Reply, int) {
@@ -136,7 +136,7 @@ func TestEpochOverThresholdReplacesTheRuleOfAWindow(t *testing.T) {
 		collectEvidence(t, f.manager, f.now)
 		state, err := f.manager.DescribeState(t.Context())
 		testkit.RequireNoError(t, err)
-		if actual := state.Alerts[0].Evidence; !actual.HasRule() || actual.End.Sub(actual.Start) != test.expectedDuration {
+		if actual := state.Alerts[0].Evidence; !actual.HasVerdict(signature.Attack) || actual.End.Sub(actual.Start) != test.expectedDuration {
 			t.Errorf("a flood of %s has the evidence %+v, expected a rule from %s of traffic", test.floodDuration, actual, test.expectedDuration)
 		}
 	}

@@ -33,6 +33,7 @@ func TestRouteIsProvedOnlyWhileItsOwnFloodLasts(t *testing.T) {
 	}
 	epoch, now := c.firstEpoch, time.Now()
 	var firstEvidenceEpoch traffic.Epoch
+	twoVectors := func(random *rand.Rand) attack.Packet { return attack.Shapes[random.IntN(2)].Generate(random) }
 	for index, phase := range []struct {
 		added    attack.Generator
 		reason   traffic.Reason
@@ -43,6 +44,9 @@ func TestRouteIsProvedOnlyWhileItsOwnFloodLasts(t *testing.T) {
 		{attack.Shapes[0].Generate, "", []string{"memcached reflection"}},
 		{attack.Normal, "", nil},
 		{attack.Shapes[1].Generate, "", []string{"SYN flood"}},
+		// A second vector that cannot be verified leaves the route of the first, and gets its own once the edge returns.
+		{twoVectors, pull.ReasonUnreachable, []string{"SYN flood"}},
+		{twoVectors, "", []string{"SYN flood", "memcached reflection"}},
 	} {
 		fleet.Refuse = func(edge traffic.EdgeID) traffic.Reason {
 			return map[traffic.EdgeID]traffic.Reason{3: phase.reason}[edge]
@@ -59,7 +63,7 @@ func TestRouteIsProvedOnlyWhileItsOwnFloodLasts(t *testing.T) {
 		found := state.Alerts[0].Evidence
 		var actual []string
 		if len(found.Signature.ListProvedRoutes(traffic.Ingress, startTime)) > 0 {
-			actual = found.Signature.ListVectors()
+			actual = slices.Sorted(slices.Values(found.Signature.ListVectors()))
 		}
 		if !slices.Equal(actual, phase.expected) {
 			t.Errorf("phase %d proves %q, expected %q: %s", index, actual, phase.expected, found.Signature.Summary)

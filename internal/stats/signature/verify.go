@@ -186,8 +186,8 @@ func findObjection(terms []*term, observations []Observation) string {
 }
 
 // Renew returns a copy of s, a rule that has passed Verify, whose terms that still match a flood in current are flooded until its end. It returns
-// nil if none does, or if successor, the signature of current, is an Attack that matches a flood which s misses.
-func (s *Signature) Renew(current Traffic, measure traffic.Measure, successor *Signature) *Signature {
+// nil if none does. missesFlood is set if successor, the signature of current, is an Attack that matches a flood which s misses.
+func (s *Signature) Renew(current Traffic, measure traffic.Measure, successor *Signature) (_ *Signature, missesFlood bool) {
 	isFlooded := func(isSelected func(point) bool) bool {
 		var selected, total float64
 		for index := range current.Samples {
@@ -199,9 +199,7 @@ func (s *Signature) Renew(current Traffic, measure traffic.Measure, successor *S
 		return computeShare(selected, total) >= minFloodedShare
 	}
 	terms, newTerms := s.parseTerms(), successor.parseTerms()
-	if successor.Verdict == Attack && isFlooded(func(p point) bool { return matchesAny(newTerms, p) && !matchesAny(terms, p) }) {
-		return nil
-	}
+	missesFlood = successor.Verdict == Attack && isFlooded(func(p point) bool { return matchesAny(newTerms, p) && !matchesAny(terms, p) })
 	renewed, hasFlood := *s, false
 	renewed.Terms = slices.Clone(s.Terms)
 	for index, t := range terms {
@@ -210,7 +208,7 @@ func (s *Signature) Renew(current Traffic, measure traffic.Measure, successor *S
 		}
 	}
 	if !hasFlood {
-		return nil
+		return nil, missesFlood
 	}
-	return &renewed
+	return &renewed, missesFlood
 }

@@ -167,3 +167,27 @@ func TestProvedRuleSparesEveryServiceAndItsNewConnections(t *testing.T) {
 		})
 	}
 }
+
+// Once a missing edge can be shown not to carry a destination, expect signature.Attack here, and delete the row in docs/known-issues.md.
+func TestKnownBugMissingIdleEdgeWithholdsEveryRoute(t *testing.T) {
+	web := attack.Load{Generate: generateClients(attack.Victim.String(), 0.1, 40), Rate: 8000, EdgeCount: labelledEdgeCount - 1}
+	flood := attack.Load{Generate: findShape("memcached"), Rate: 40_000, EdgeCount: labelledEdgeCount - 1}
+	collector, fleet := labelledTraffic{earlier: []attack.Load{web}, current: []attack.Load{web}, floods: []attack.Load{flood}}.newCollector(t)
+	subjects := []evidence.Subject{{
+		Fields:  map[traffic.Dimension]string{traffic.DstAddr: attack.Victim.String()},
+		Measure: traffic.Packets, Period: draw.NewEpochPeriod(traffic.Ingress, labelledEpoch), FirstEpoch: labelledEpoch,
+	}}
+	for _, test := range []struct {
+		reason   traffic.Reason
+		expected signature.Verdict
+	}{{"", signature.Attack}, {pull.ReasonUnreachable, signature.Unproved}} {
+		fleet.Refuse = func(edge traffic.EdgeID) traffic.Reason {
+			return map[traffic.EdgeID]traffic.Reason{labelledEdgeCount - 1: test.reason}[edge]
+		}
+		outcomes, _, err := collector.Collect(t.Context(), aggregate.Scope{}, subjects)
+		testkit.RequireNoError(t, err)
+		if found := outcomes[0].Signature; found.Verdict != test.expected {
+			t.Errorf("with the idle edge's reason %q, the verdict is %s, expected %s: %s", test.reason, found.Verdict, test.expected, found.Summary)
+		}
+	}
+}

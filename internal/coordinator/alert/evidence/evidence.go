@@ -127,9 +127,11 @@ func (c *Collector) Collect(ctx context.Context, scope aggregate.Scope, subjects
 	}
 	results, expectedCount, cost := c.drawSamples(ctx, scope, query)
 	var checks []*ruleCheck
-	for _, p := range plans {
+	renewals := make([]*Evidence, len(plans))
+	for index, p := range plans {
 		outcome := p.buildOutcome(query, results, expectedCount, c.Random)
-		if renewed := p.renewEvidence(outcome.Signature, results[p.currentIndex].Samples); renewed != nil {
+		renewed, missesFlood := p.renewEvidence(outcome.Signature, results[p.currentIndex].Samples)
+		if renewals[index] = renewed; renewed != nil && !missesFlood {
 			outcome.Evidence = renewed
 		} else if outcome.HasVerdict(signature.Attack) {
 			checks = append(checks, &ruleCheck{Subject: p.Subject, signature: outcome.Signature})
@@ -137,6 +139,12 @@ func (c *Collector) Collect(ctx context.Context, scope aggregate.Scope, subjects
 		outcomes = append(outcomes, outcome)
 	}
 	cost += c.verifyRules(ctx, checks)
+	// A rule whose flood continues is replaced only by one that has passed its verification.
+	for index, renewed := range renewals {
+		if renewed != nil && !outcomes[index].HasVerdict(signature.Attack) {
+			outcomes[index].Evidence = renewed
+		}
+	}
 	return outcomes, cost, ctx.Err()
 }
 

@@ -120,14 +120,15 @@ func (r *ruleCheck) addObservation(class signature.Class, results []draw.Result,
 	r.observations = append(r.observations, observation)
 }
 
-// renewEvidence returns a copy of Previous whose rule is flooded in the subject's period, or nil. found is the signature of that period.
-func (p *plan) renewEvidence(found *signature.Signature, current []draw.Sample) *Evidence {
+// renewEvidence returns a copy of Previous whose rule is flooded in the subject's period, or nil. found is the signature of that
+// period, and missesFlood is as in Signature.Renew.
+func (p *plan) renewEvidence(found *signature.Signature, current []draw.Sample) (_ *Evidence, missesFlood bool) {
 	if !p.Previous.HasVerdict(signature.Attack) {
-		return nil
+		return nil, false
 	}
 	renewed := *p.Previous
-	if renewed.Signature = renewed.Signature.Renew(signature.Traffic{Period: p.Period, Samples: current}, p.Measure, found); renewed.Signature == nil {
-		return nil
+	if renewed.Signature, missesFlood = renewed.Signature.Renew(signature.Traffic{Period: p.Period, Samples: current}, p.Measure, found); renewed.Signature == nil {
+		return nil, missesFlood
 	}
-	return &renewed
+	return &renewed, missesFlood
 }
