@@ -26,6 +26,7 @@ const (
 	discardName = "DISCARD"
 	// replaceableName marks set-aside data that the group's leader has too.
 	replaceableName = "REPLACEABLE"
+	generationName  = "GENERATION"
 	logName         = "log"
 	stateName       = "state"
 	segmentsName    = "segments"
@@ -194,6 +195,7 @@ func (d *directory) open() (*disk, storedState, error) {
 	if err != nil {
 		return nil, storedState{}, errors.Join(err, opened.close())
 	}
+	d.storeGeneration(currentName, stored.identity.GetGeneration()) // An earlier release has stored none.
 	return opened, stored, nil
 }
 

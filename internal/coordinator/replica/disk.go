@@ -96,7 +96,7 @@ func (d *directory) openDisk(name string) (*disk, error) {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", d.join(name, stateName), err), log.Close())
 	}
 	opened.segments = segments
-	opened.log = logStore{db: log, segments: segments}
+	opened.log = logStore{db: log, segments: segments, storeGeneration: func(generation uint64) { d.storeGeneration(name, generation) }}
 	opened.state = state
 	opened.stateOptions = stateOptions
 	return opened, nil

@@ -66,6 +66,8 @@ type logStore struct {
 	segments *segment.Set
 	// classifyCommand, if not nil, is SegmentMachine.ClassifyCommand.
 	classifyCommand func(command []byte) segment.Class
+	// storeGeneration is called with that of each identity, once it is durable.
+	storeGeneration func(generation uint64)
 }
 
 // write commits writes with at most one sync of the database, after those of the segments.
@@ -108,6 +110,11 @@ func (s logStore) write(writes ...*logWrite) error {
 	err := batch.SyncWait()
 	if err == nil && base != nil {
 		s.segments.RecordCompaction(base.index)
+	}
+	for _, write := range writes {
+		if err == nil && write.identity != nil {
+			s.storeGeneration(write.identity.Generation)
+		}
 	}
 	return err
 }

@@ -3,25 +3,25 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
 // This file finds the space for a snapshot on a disk that holds one state, but not two.
 
-// deleteReplaceable deletes the databases of each set-aside directory that is marked as replaceable, unless
-// the group's generation began after its data was created. It returns the set-aside directories that still hold data.
+// deleteReplaceable deletes the databases of each set-aside directory that is marked as replaceable, if
+// its data is of the group's generation. It returns the set-aside directories that still hold data.
 func (d *directory) deleteReplaceable(generation uint64) (hasDeleted bool, remaining []string, err error) {
 	names, err := d.fs.List(d.path)
 	for _, name := range names {
 		if _, statErr := d.fs.Stat(d.join(name, stateName)); statErr != nil || !strings.HasPrefix(name, setAsidePrefix) {
 			continue
 		}
-		// Corrupt data is marked before the member knows the group's generation, so the mark's time alone proves nothing.
-		if !d.isWrittenInGeneration(d.join(name, replaceableName), generation) || generation > 0 && !d.isWrittenInGeneration(d.join(name, formatName), generation) {
+		// Corrupt data is marked before the member knows the group's generation, so the mark alone proves nothing.
+		if _, statErr := d.fs.Stat(d.join(name, replaceableName)); statErr != nil || !d.hasGeneration(name, generation) {
 			remaining = append(remaining, d.join(name))
 			continue
 		}
@@ -33,10 +33,20 @@ func (d *directory) deleteReplaceable(generation uint64) (hasDeleted bool, remai
 	return hasDeleted, remaining, err
 }
 
-// isWrittenInGeneration reports whether the file at path exists, and was written after generation began.
-func (d *directory) isWrittenInGeneration(path string, generation uint64) bool {
-	info, err := d.fs.Stat(path)
-	return err == nil && !info.ModTime().Before(time.Unix(0, int64(generation)))
+// hasGeneration reports whether storeGeneration has recorded generation for the data under name. Generation 0 has no file.
+func (d *directory) hasGeneration(name string, generation uint64) bool {
+	text, err := readFile(d.fs, d.join(name, generationName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return generation == 0
+	}
+	return err == nil && text == fmt.Sprintln(generation)
+}
+
+// storeGeneration copies the durable generation of the data under name to a file that is readable once its databases are corrupt.
+func (d *directory) storeGeneration(name string, generation uint64) {
+	if !d.hasGeneration(name, generation) {
+		_ = writeSyncedFile(d.fs, d.join(name, generationName), fmt.Sprintln(generation)) // Without the file, the data merely stays.
+	}
 }
 
 // lacksSpace reports whether the disk is known to have less than byteCount free.

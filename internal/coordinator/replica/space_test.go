@@ -145,10 +145,10 @@ func TestSnapshotThatDoesNotFitStopsTheMemberAndKeepsSupersededData(t *testing.T
 func TestCorruptDataFromBeforeAForcedRecoveryIsKept(t *testing.T) {
 	c, forced, m := startFilledCluster(t)
 	c.kill(c.members...)
-	current, now := filepath.Join(m.config.Directory, currentName), time.Now()
-	testkit.RequireNoError(t, os.Chtimes(filepath.Join(current, formatName), time.Time{}, now.Add(-time.Hour)))
+	current := filepath.Join(m.config.Directory, currentName)
 	testkit.RequireNoError(t, os.WriteFile(filepath.Join(current, discardName), []byte("a file is corrupt"), 0o600))
-	testkit.RequireNoError(t, ForceGroup(forced.config.Directory, now.Add(-time.Minute)))
+	// The forced member's clock is behind, so its generation is dated before the creation of the other's data.
+	testkit.RequireNoError(t, ForceGroup(forced.config.Directory, time.Now().Add(-time.Hour)))
 	limitDisk(m, 3300<<10)
 	c.start(forced, m)
 	if err := c.awaitExit(m); !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), setAsidePrefix) {
@@ -156,5 +156,30 @@ func TestCorruptDataFromBeforeAForcedRecoveryIsKept(t *testing.T) {
 	}
 	if _, err := os.Stat(filepath.Join(m.config.Directory, setAsidePrefix+"1", stateName)); err != nil {
 		t.Errorf("the data from before the forced recovery is gone: %v", err)
+	}
+}
+
+func TestEachMemberRecordsTheGenerationOfItsData(t *testing.T) {
+	c := startCluster(t, 3)
+	forced, others := c.waitForLeader()
+	c.propose(forced, 10)
+	c.kill(c.members...)
+	for _, m := range others {
+		c.erase(m)
+	}
+	now := time.Now()
+	testkit.RequireNoError(t, ForceGroup(forced.config.Directory, now))
+	c.start(c.members...)
+	c.waitForVoters(c.members...)
+	c.kill(c.members...)
+	for _, m := range c.members {
+		d := &directory{fs: m.fs, path: m.config.Directory, logger: m.config.Logger}
+		testkit.RequireNoError(t, d.setAside(errors.New("a file is corrupt")))
+		for _, generation := range []uint64{0, uint64(now.UnixNano()) + 1, uint64(now.UnixNano())} {
+			hasDeleted, _, err := d.deleteReplaceable(generation)
+			if expected := generation == uint64(now.UnixNano()); err != nil || hasDeleted != expected {
+				t.Errorf("in generation %d, %s has deleted its data: %t, with the error %v; expected %t", generation, m.config.Self.Name, hasDeleted, err, expected)
+			}
+		}
 	}
 }
