@@ -42,8 +42,11 @@ func (r *Receiver) amendSilence(e *exporter, d *domain, s telemetry.Silence, epo
 	if d.activity.LastSeen.IsZero() {
 		s.Start = d.checkpoint.Time
 	}
-	// After a restart of the edge, d passes for idle again.
-	if runStart := findLater(s.Start, e.activity.FirstSeen); d.mayHaveTraffic() && runStart != d.amendedSilence {
+	runStart := s.Start
+	if d.IsExpected {
+		runStart = findLater(s.Start, e.activity.FirstSeen) // After a restart of the edge, it passes for idle again.
+	}
+	if d.mayHaveTraffic() && runStart != d.amendedSilence {
 		d.amendedSilence = runStart
 		r.amendments.AmendSince(s.Start, r.findMaxUnprovedSilence(e, d), epoch)
 		r.amendments.AmendSince(runStart, r.findMaxUnprovedSilence(e, d), epoch)
@@ -51,9 +54,9 @@ func (r *Receiver) amendSilence(e *exporter, d *domain, s telemetry.Silence, epo
 }
 
 // findMaxUnprovedSilence returns the longest silence of d whose epochs can be neither missing nor bounded by MaxPacketRate.
-// Beside another domain, d has its earlier load until it is dead. See checkDomains.
+// Beside another domain, an expected one has its earlier load until it is dead. See checkDomains.
 func (r *Receiver) findMaxUnprovedSilence(e *exporter, d *domain) time.Duration {
-	if len(e.domains) == 1 || e.config.MaxPacketRate > 0 {
+	if len(e.domains) == 1 || !d.IsExpected || e.config.MaxPacketRate > 0 {
 		return r.findSilenceTimeout(e)
 	}
 	return max(r.findSilenceTimeout(e), telemetry.MaxEvidenceDelay, telemetry.GapFactor*d.Heartbeat.Interval)

@@ -69,8 +69,8 @@ func (r *Receiver) checkDomains(e *exporter, state *epochState, epoch traffic.Ep
 		silenceStart := findLater(s.Start, e.activity.FirstSeen)
 		isDead := s.Start.Before(epoch.Start()) && d.Heartbeat.IsOverdue(epoch.End().Sub(silenceStart), telemetry.MaxEvidenceDelay)
 		if e.isReplaced(d, s.Start) {
-			d.IsExpected, r.isStateChanged, isDead = false, true, false
 			r.amendSilence(e, d, s, epoch)
+			d.IsExpected, r.isStateChanged, isDead = false, true, false
 		}
 		switch {
 		case e.config.MaxPacketRate > 0:

@@ -201,3 +201,24 @@ func TestDomainThatIsDeadAcrossARestartAmendsTheEpochsSinceThat(t *testing.T) {
 		t.Errorf("the amendments are %v, expected the hour from epoch %d", spans, firstEpoch+1000)
 	}
 }
+
+// Domain 2 has replaced domain 1, whose silence is then no outage, also when the exporter stops after a restart of the edge.
+func TestReplacedDomainAmendsNoEpochsOfItsSuccessor(t *testing.T) {
+	config, cards := newBench(t, packets).receiver.config, lineCards{}
+	config.DataDirectory = t.TempDir()
+	b := startBench(t, config, firstEpoch)
+	for _, domain := range []uint32{1, 2, 2} {
+		cards.sendEpoch(b, domain)
+		b.finishEpoch()
+	}
+	testkit.RequireNoError(t, b.receiver.SaveState())
+	b = startBench(t, config, firstEpoch+10)
+	for range 20 {
+		cards.sendEpoch(b, 2)
+		b.finishEpoch()
+	}
+	b.assertEpoch("silent_exporter", 0)
+	if spans := b.receiver.amendments.Spans.Clip(traffic.EpochSpan{First: firstEpoch + 10, End: firstEpoch + 29}); len(spans) > 0 {
+		t.Errorf("the amendments include %v, expected none while domain 2 was sending", spans)
+	}
+}
