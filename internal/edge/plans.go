@@ -40,6 +40,9 @@ func (e *edge) applyStoredPlans(data []byte, err error) {
 	e.controllerMutex.Lock()
 	defer e.controllerMutex.Unlock()
 	for _, input := range e.inputs {
+		if e.Amender == nil {
+			states[input.direction].ExporterRate = 0 // The input has no exporters, unlike that of an earlier run.
+		}
 		if err == nil && input.controller.ExportState().Plan == nil {
 			err = input.controller.RestoreState(states[input.direction])
 		}

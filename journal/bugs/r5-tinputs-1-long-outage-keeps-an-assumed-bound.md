@@ -12,7 +12,7 @@ A silent stream has its earlier load until it misses two heartbeats, or for an h
 
 ## Fix
 
-Each amends up to `findMaxUnprovedSilence`. For a domain that is at least an hour, since its interval can be learned between the gap and the amendment. A domain that is dead again after a restart of the edge also amends the epochs since that.
+Each amends up to `findMaxUnprovedSilence`. For a domain that is at least an hour, since its interval can be learned between the gap and the amendment. A domain that is dead again after a restart of the edge also amends the epochs since that. My first version did so for a replaced domain too, and marked its successor's epochs (`TestReplacedDomainAmendsNoEpochsOfItsSuccessor`).
 
 ## Tests and cost
 

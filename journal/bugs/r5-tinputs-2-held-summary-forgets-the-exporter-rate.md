@@ -13,3 +13,5 @@ The controller multiplies its probability by the exporter rate of the last summa
 ## Fix and test
 
 A measurement without an exporter rate leaves the previous one. See `TestSummaryWithoutAnExporterRateKeepsTheProbability`.
+
+A restart forgot the rate too, so its first whole epoch read 4,000,000 (999,859 to 10,496,243) for 3,458,000 packets. The rate is now stored with the plan, and restored for an input that has exporters (`TestRestoredStateKeepsTheExporterRate`). An edge's very first whole epoch still has no rate.

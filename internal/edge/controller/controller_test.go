@@ -208,3 +208,17 @@ func TestSummaryWithoutAnExporterRateKeepsTheProbability(t *testing.T) {
 		t.Errorf("the probability is %g, expected %g", actual, expected)
 	}
 }
+
+func TestRestoredStateKeepsTheExporterRate(t *testing.T) {
+	c, restored := New(), New()
+	if err := c.ApplyPlan(encodeTestPlan(1, 1, 100)); err != nil {
+		t.Fatal(err)
+	}
+	c.ChooseRounding(firstEpoch, 1000, 1, 100)
+	if err := restored.RestoreState(c.ExportState()); err != nil {
+		t.Fatal(err)
+	}
+	if actual := restored.ChooseProbability(firstEpoch + 2); actual != 1 {
+		t.Errorf("the probability is %g, expected 1", actual)
+	}
+}

@@ -18,6 +18,8 @@ type State struct {
 	UnplannedPeak []forecast.PeakLoad `json:"unplanned_peak,omitempty"`
 	// Usual lets an edge that restarts during a flood recognize it.
 	Usual bytebudget.Profile `json:"usual,omitzero"`
+	// ExporterRate keeps the first epochs after a restart from sampling an exporter's samples at the whole weight of Plan.
+	ExporterRate float64 `json:"exporter_rate,omitempty"`
 }
 
 // ExportState returns the zero value until a coordinator has sent a plan for the edge's load.
@@ -30,6 +32,7 @@ func (c *Controller) ExportState() State {
 		Peak:          c.ListPeaks(),
 		UnplannedPeak: c.unplannedPeak.ListAbove(c.plan.Allowance),
 		Usual:         c.storedProfile,
+		ExporterRate:  c.exporterRate,
 	}
 }
 
@@ -50,6 +53,7 @@ func (c *Controller) RestoreState(state State) error {
 	}
 	c.plan, c.encodedPlan = plan, state.Plan
 	c.share = plan.Uplink
+	c.exporterRate = max(c.exporterRate, state.ExporterRate)
 	c.ObserveProfile(state.Usual)
 	c.peak.Restore(state.Peak)
 	c.unplannedPeak.Restore(state.UnplannedPeak)
