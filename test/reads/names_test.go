@@ -2,7 +2,9 @@ package reads
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -247,6 +249,30 @@ func TestScopeIsNotCalledEmptyUnderOutdatedLabels(t *testing.T) {
 		}
 		if err := reader.ExportSamples(t.Context(), period, io.Discard); !errors.Is(err, query.ErrUnavailable) {
 			t.Errorf("the export of samples returned %v, expected %v", err, query.ErrUnavailable)
+		}
+	})
+}
+
+func TestScrapeOmitsOnlyTheKeysWithAnUnknownName(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, time.Minute)
+		f.setLabel(catalog.LabelTarget{Edge: "sin-1"}, "role", "none")
+		hasSeries := map[string]bool{
+			"edge+interface:fra-1+eth0": true, "edge+interface:fra-9+eth0": false, "edge+interface:fra-1+standby": false, "edge+interface:ams-1+standby": false,
+			"label.role:cache": true, "label.role:origin": false, "region+dst_port:fra+9": true, "region+dst_port:lon+443": false, "edge:fra-1": true,
+		}
+		text := f.Shards[0][0].FetchText("/metrics?" + url.Values{"key": slices.Sorted(maps.Keys(hasSeries))}.Encode())
+		expectedLines := map[string]bool{"sketchmon_answer_partial 0": true}
+		for parameter, expected := range hasSeries {
+			dimension, key, _ := strings.Cut(parameter, ":")
+			expectedLines[fmt.Sprintf(`sketchmon_key_packets_per_second{bound="estimate",dimension=%q,key=%q,`, dimension, key)] = expected
+			expectedLines[fmt.Sprintf(`sketchmon_selection_partial{dimension=%q,selection="named"} 1`, dimension)] = dimension != "edge"
+		}
+		for line, expected := range expectedLines {
+			if strings.Contains(text, line) != expected {
+				t.Errorf("the scrape has %s: %t, expected %t", line, !expected, expected)
+			}
 		}
 	})
 }

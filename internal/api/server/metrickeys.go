@@ -88,6 +88,8 @@ func (s keySelection) buildRequests(newest *query.Answer, measure traffic.Measur
 	request := query.Request{
 		Epoch: &newest.Epoch, Direction: newest.Direction, Dimension: s.dimension.Dimension, Grouping: s.dimension.Grouping,
 		Measure: measure, Limit: max(s.topCount, 1), OmitMissing: true, IsPushedOnly: s.isRequested,
+		// A name can become known or unknown at any time, and a failed scrape would lose every other metric.
+		AcceptsUnknownNames: true,
 	}
 	if len(s.keys) == 0 {
 		return []query.Request{request}

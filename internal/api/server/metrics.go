@@ -246,7 +246,7 @@ func (c clusterCollector) writeSelection(ctx context.Context, w gaugeWriter, sel
 			if selection.isRequested && errors.Is(err, query.ErrBadRequest) && !errors.Is(err, query.ErrEmptyScope) {
 				*c.refusal = fmt.Errorf("the keys of %s cannot be scraped: %w", selection.dimension, err)
 			}
-			if isPartial = isPartial || err != nil || answer.Partial; err == nil && hasCoveredEdge(answer) {
+			if isPartial = isPartial || err != nil || answer.Partial || answer.NameError != nil; err == nil && hasCoveredEdge(answer) {
 				results = append(results, answer.Results...)
 			}
 		}
@@ -287,8 +287,8 @@ func writeResults(w gaugeWriter, description *prometheus.Desc, selection keySele
 	isWritten := map[string]bool{}
 	for _, result := range results {
 		key := strings.ToValidUTF8(result.Key, "\uFFFD")
-		// Nothing has counted a customer that is not in the map, or a key without a covered edge, so its rate must not read as 0.
-		if isWritten[key] || result.IsUnknown || result.HasNoCoveredEdge {
+		// Nothing has counted a customer that is not in the map, an unknown name, or a key without a covered edge, so its rate must not read as 0.
+		if isWritten[key] || result.IsUnknown || result.HasUnknownName || result.HasNoCoveredEdge {
 			continue
 		}
 		isWritten[key] = true

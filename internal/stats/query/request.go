@@ -60,9 +60,11 @@ type Request struct {
 	// AreLabelsUnconfirmed makes the answer partial, because newer labels may exist, or a name could not be checked.
 	AreLabelsUnconfirmed bool
 	// AcceptsUnknownNames replaces the refusal of a name that selects nothing with NameError, which the caller
-	// of Engine sets and the answer repeats. A rule so keeps watching the other names of its lists.
+	// of Engine sets and the answer repeats. A rule so keeps watching the other names of its lists, and a scrape its other keys.
 	AcceptsUnknownNames bool
 	NameError           error
+	// UnknownNames accompanies NameError, and has every such name.
+	UnknownNames map[Name]bool
 	// resolution is set in a result of ResolveSubset.
 	resolution *resolution
 	// Filters restricts the traffic to one key of each listed single-field dimension. A
@@ -246,6 +248,8 @@ type Result struct {
 	IsUnknown bool `json:"unknown_key,omitempty"`
 	// HasNoCoveredEdge is set if the count is 0, and every edge that can have the key is missing. The numbers then say nothing.
 	HasNoCoveredEdge bool `json:"no_covered_edge,omitempty"`
+	// HasUnknownName is set if the key has one of Request.UnknownNames.
+	HasUnknownName bool `json:"-"`
 	// Uncounted is the part of Upper that stands for lost or ambiguous packets, and so does not average out over epochs.
 	Uncounted float64 `json:"-"`
 	// SplitLoss and SplitExcess are as in interval.Scope. The bounds allow for them unless Request.IsAlert is set.

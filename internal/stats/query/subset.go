@@ -181,6 +181,9 @@ func (r *Request) FinishAnswer(answer *Answer) {
 	for index := 0; index < len(answer.Results) && r.Grouping != "" && !r.IsTotalOnly; index++ {
 		result := &answer.Results[index]
 		result.Key, result.group = r.Grouping.JoinKey(result.group, r.Dimension, result.Key), ""
+		if r.NameError != nil && len(r.Keys) > 0 {
+			result.HasUnknownName = slices.ContainsFunc(r.appendKeyNames(nil, result.Key), func(name Name) bool { return r.UnknownNames[name] })
+		}
 	}
 	answer.Dimension, answer.Filters, answer.Labels = r.NameDimension(), NormalizeFilters(r.Filters), r.Labels
 	answer.Scope, answer.Region, answer.NameError = r.NameScope(), r.FormatRegions(), r.NameError

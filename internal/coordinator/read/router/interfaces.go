@@ -62,9 +62,9 @@ func (c *sightingCache) store(key layerSelection, result sighting) {
 	c.sightings[key] = result
 }
 
-// findUnseenInterface returns the first of links, which are names in request, that selects no interface on which an edge
-// has counted traffic, or nil. isDecided is false if a shard that has not replied may have the only such interface.
-func (r *Router) findUnseenInterface(ctx context.Context, current *catalog.Catalog, request *query.Request, links []peercall.InterfaceSelection) (_ *peercall.InterfaceSelection, isDecided bool) {
+// listUnseenInterfaces returns those of links, which are names in request, that select no interface on which an edge
+// has counted traffic. isDecided is false if a shard that has not replied may have the only such interface.
+func (r *Router) listUnseenInterfaces(ctx context.Context, current *catalog.Catalog, request *query.Request, links []peercall.InterfaceSelection) (unseenLinks []peercall.InterfaceSelection, isDecided bool) {
 	buildKey := func(link peercall.InterfaceSelection) layerSelection {
 		key := layerSelection{layer: request.Layer, InterfaceSelection: link}
 		if link.Label != "" {
@@ -75,25 +75,22 @@ func (r *Router) findUnseenInterface(ctx context.Context, current *catalog.Catal
 	unseen := sighting{defaultEpoch: r.ChooseDefaultEpoch()}
 	unseen.epoch = *cmp.Or(request.Epoch, &unseen.defaultEpoch)
 	links = slices.DeleteFunc(links, func(link peercall.InterfaceSelection) bool { return r.selectors.sightings.find(buildKey(link)).isSeen })
-	if len(links) == 0 {
-		return nil, true
-	}
-	if r.selectors.sightings.find(buildKey(links[0])) == unseen {
-		return &links[0], true
+	if !slices.ContainsFunc(links, func(link peercall.InterfaceSelection) bool {
+		return r.selectors.sightings.find(buildKey(link)) != unseen
+	}) {
+		return links, true
 	}
 	isSeen, err := r.searchShards(ctx, current, request.Layer, peercall.InterfaceSearch{Selections: links, Epoch: unseen.epoch, Shard: r.shard, CatalogVersion: current.Version()})
 	for index, link := range links {
 		if isSeen[index] {
 			r.selectors.sightings.store(buildKey(link), sighting{isSeen: true})
+		} else if err == nil {
+			r.selectors.sightings.store(buildKey(link), unseen)
+			unseenLinks = append(unseenLinks, link)
 		}
 	}
-	index := slices.Index(isSeen, false)
-	if index < 0 || err != nil {
-		// Answers stay complete during an upgrade from a release without the call.
-		return nil, index < 0 || errors.Is(err, errortype.ErrVersionMismatch)
-	}
-	r.selectors.sightings.store(buildKey(links[index]), unseen)
-	return &links[index], true
+	// Answers stay complete during an upgrade from a release without the call.
+	return unseenLinks, err == nil || !slices.Contains(isSeen, false) || errors.Is(err, errortype.ErrVersionMismatch)
 }
 
 // searchShards returns for each selection of search whether a shard of layer has seen it, and the first failure of a shard.

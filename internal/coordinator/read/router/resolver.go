@@ -25,7 +25,7 @@ var errUnknownName = errors.New("unknown name")
 func (r *Router) checkNames(ctx context.Context, current *catalog.Catalog, isCatalogNewest bool, request *query.Request) error {
 	var links []peercall.InterfaceSelection
 	var unknownErr error
-	isChecked := map[query.Name]bool{}
+	isChecked, isUnknown, namesByLink := map[query.Name]bool{}, map[query.Name]bool{}, map[peercall.InterfaceSelection]query.Name{}
 	for name := range request.ScanNames {
 		if isChecked[name] {
 			continue
@@ -39,19 +39,20 @@ func (r *Router) checkNames(ctx context.Context, current *catalog.Catalog, isCat
 			request.AreLabelsUnconfirmed = true
 		// The sole value of a label selects no edge, and gets the error of an empty scope.
 		case err != nil && !name.IsSoleValue:
-			unknownErr = cmp.Or(unknownErr, err)
+			unknownErr, isUnknown[name] = cmp.Or(unknownErr, err), true
 		case link != nil:
-			links = append(links, *link)
+			links, namesByLink[*link] = append(links, *link), name
 		}
 	}
-	if unknownErr == nil && len(links) > 0 {
-		unseen, isDecided := r.findUnseenInterface(ctx, current, request, links)
-		if request.AreLabelsUnconfirmed = request.AreLabelsUnconfirmed || !isDecided; unseen != nil {
-			unknownErr = newUnseenInterfaceError(*unseen)
+	if (unknownErr == nil || request.AcceptsUnknownNames) && len(links) > 0 {
+		unseen, isDecided := r.listUnseenInterfaces(ctx, current, request, links)
+		request.AreLabelsUnconfirmed = request.AreLabelsUnconfirmed || !isDecided
+		for _, link := range unseen {
+			unknownErr, isUnknown[namesByLink[link]] = cmp.Or(unknownErr, newUnseenInterfaceError(link)), true
 		}
 	}
 	if request.AcceptsUnknownNames {
-		request.NameError, unknownErr = unknownErr, nil
+		request.NameError, request.UnknownNames, unknownErr = unknownErr, isUnknown, nil
 	}
 	return unknownErr
 }
