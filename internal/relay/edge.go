@@ -21,7 +21,7 @@ import (
 
 const (
 	// A client has openTimeout and frames of maxOpenFrameBytes until a coordinator has accepted it as an edge.
-	openTimeout       = 10 * time.Second
+	openTimeout       = silenceTimeout
 	maxOpenFrameBytes = 1 << 10
 	// idleTimeout is as at a coordinator. An edge sends a clock probe at least every 95 s.
 	idleTimeout = 150 * time.Second

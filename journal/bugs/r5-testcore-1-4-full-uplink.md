@@ -11,10 +11,12 @@ The tester of the core found both, with an HTB class on a site's uplink.
 | A ping waited behind rows. | Each write that has blocked and then succeeded restarts the wait for a reply. |
 | A congested link drops the pings to all coordinators, which looked like a cut after 0.9 s. | For two minutes after writes have blocked for 0.9 s, the timeout is 5 s. |
 | Bundles waited behind batches of 256 KiB and the socket's buffer, and the opening of a channel behind all backfill. | Such a relay sends batches of 8 KiB, and gives gRPC the next only when the last is written. The socket queues 16 KiB, small frames pass those of other channels, and an opening may take 15 s instead of 8. |
-| After an outage, the TLS handshakes of the edges filled the link before the relay had connected. | An edge whose dial ends an outage tries its relays for 3 s before it starts TLS. |
+| After an outage, the TLS handshakes of the edges filled the link before the relay had connected. | An edge whose dial ends an outage tries its relays for 6 s before it starts TLS. |
 
-`TestEdgesStayOnARelayWhoseUplinkIsFull` and `TestSiteReturnsToItsRelayAfterAnOutageWithoutHandshakes` show it. The costs are a failover of 5 s on a congested link, and 3 s more after an outage if no relay returns.
+`TestEdgesStayOnARelayWhoseUplinkIsFull` and `TestSiteReturnsToItsRelayAfterAnOutageWithoutHandshakes` show it. The costs are a failover of 5 s on a congested link, and 6 s more after an outage if no relay returns.
 
 Remembering congestion for only 5 s failed, since rows come once a minute. Remembering every blocked write for two minutes would have slowed the failover of any site with a long round trip. Pongs between batches were not tried, because one frame can be a megabyte.
 
 The first version let gRPC queue its 96 KiB. It passed the script once and failed once: openings of channels timed out, those edges dialed directly, and the relay's share of the link fell until all had left. That feedback remains, so a site that has left its relays may not find back while its link is full. A frame is also never split, so one call of rows that takes 15 s still drives the edges away.
+
+With a wait of 3 s for the relays, the script passed 2 of 3 runs. In the third, openings of channels exceeded the relay's 10 s, which is now 15 s. With 6 s, all four runs had every summary bundled from the second minute on. Two had no backlog after 210 s. The other two had about 400 missing edge-epochs then, and were still catching up on a full link; what took their bytes was not measured.

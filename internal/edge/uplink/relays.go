@@ -30,7 +30,7 @@ const (
 	feedTimeout = 5 * time.Second
 	// A dial that takes minOutageDialTime has lost a packet. Once such a route works again, the relays get relayRecoveryTimeout
 	// to reconnect, since the TLS handshakes of a whole site would fill its uplink, and keep them from that.
-	minOutageDialTime, relayRecoveryTimeout = 900 * time.Millisecond, 3 * time.Second
+	minOutageDialTime, relayRecoveryTimeout = 900 * time.Millisecond, 6 * time.Second
 	// maxFeedBytes leaves room for the frame's other fields.
 	maxFeedBytes = relaylink.MaxFrameBytes - 1<<10
 )
@@ -207,7 +207,7 @@ func (u *Uplink) waitForRelay(l *link) (isOpen bool) {
 		clear(l.route.skippedUntil)
 		hasRelay := len(u.listPreferredRelays(l)) > 0
 		u.mutex.Unlock()
-		if !hasRelay || !wait.Sleep(l.ctx, addJitter(relayRecoveryTimeout/6)) {
+		if !hasRelay || !wait.Sleep(l.ctx, addJitter(retryDelay)) {
 			return false
 		}
 		if stream := u.openPreferredRelay(l); stream != nil {
