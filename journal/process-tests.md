@@ -293,7 +293,7 @@ A scenario is a file below `test/scenarios/testdata`. Parentheses hold a script'
 | other_customer_blocks_clearing (plain, --live) | testcuts-2 | covered | TestCutOffPacketsKeepOnlyTheAlertOfTheirKeyFiring |
 | ovs_conntrack_egress (plain, --mixed) | testwire-9 | covered | TestCountsEachPacketOnceInOneDirection, TestLimitDropsOfABridgeDegradeItsEgress |
 | pcapng_drops_ignored | testclients-5 | covered | TestReadsDeclaredDrops, TestAnalyzeOfLossyCaptureIsPartial |
-| pinned_restart_gives_rule_error | testrelay-1 | kept | capture.limit_restart_with_pins_gives_rules_on_pulled_fields_an_error |
+| pinned_restart_gives_rule_error | testrelay-1 | kept | capture.restart_with_pins_gives_rules_on_pulled_fields_no_error |
 | pmacct_direction (plain, --outbound) | testwire-6 | covered | TestSampleWithoutInterfacesShowsNoDirection |
 | pull_hides_loss | testinputs-3 | covered | TestThinnedRangeKeepsItsLossBesideAmbiguity |
 | repeated_interface_flag | testfeeds-3 | covered | TestSecondValueOfAFlagIsKeptOrRefused |

@@ -27,3 +27,7 @@ I wanted a tighter guard, such as 128 samples at the edge's own load, and did no
 ## Cost
 
 A returning shard gets its limits one exchange later, 250 ms. The reports of `sketchmon simulate --edges 300 --seed 77` for `steady`, `clients` and `flash-crowd` are identical to those of 069217c1.
+
+## The main job after the fix
+
+The tester of these changes ran `sketchmon bench --edges 4000 --epochs 6 --seed 550` once, on one shard of three coordinator processes. The 32 cores were shared, at a load average of 41 to 77. All 6 epochs covered 4,000 edges, and each total equalled the true one, about 1.3 billion packets. Intervals covered 99.35%, every target was met, and freshness was 0.61 s at the median and 0.98 s at the 99th percentile. Three shards were not run at that size.
