@@ -68,6 +68,7 @@ func TestRealAlertmanagerHoldsOneAlertUntilItClears(t *testing.T) {
 		{newEpoch(0, 1, false), -1},
 		{newEpoch(150, 160, false), 3},
 	} {
+		c.elapsed = time.Since(c.startTime)
 		testkit.RequireNoError(t, c.step(step.epoch))
 		stepTimes = append(stepTimes, time.Now().Truncate(time.Millisecond))
 		var active []struct {

@@ -60,8 +60,9 @@ type cluster struct {
 	epochs     []epochData
 	apitest.AlertStore
 	dependencies apitest.AlertCluster
-	// elapsed is added to the time of each step.
-	elapsed time.Duration
+	// The time of each step is elapsed after startTime, so that no epoch ends by itself during a test.
+	startTime time.Time
+	elapsed   time.Duration
 	// leader, if set, takes every step.
 	leader *alert.Manager
 	// lateCount is the late summaries of the second minute that history has recorded.
@@ -75,7 +76,8 @@ func newCluster(t *testing.T, config alert.Config) *cluster {
 }
 
 func newClusterOfVersion(t *testing.T, config alert.Config, featureVersion int) *cluster {
-	c := &cluster{T: t, firstEpoch: traffic.EpochAt(time.Now()) - 30, dependencies: apitest.AlertCluster{FeatureVersion: featureVersion}}
+	now := time.Now()
+	c := &cluster{T: t, startTime: now, firstEpoch: traffic.EpochAt(now) - 30, dependencies: apitest.AlertCluster{FeatureVersion: featureVersion}}
 	c.configure(config)
 	return c
 }
@@ -156,10 +158,10 @@ func (c *cluster) step(epochs ...epochData) error {
 	c.epochs = append(c.epochs, epochs...)
 	manager := cmp.Or(c.leader, c.newManager(c))
 	manager.Feed = c
-	err := stepAndDeliver(c.Context(), manager, time.Now().Add(c.elapsed))
+	err := stepAndDeliver(c.Context(), manager, c.startTime.Add(c.elapsed))
 	if err != nil || len(c.loadState().Alertmanagers) > 0 {
 		// The next step stores the outcome of a delivery.
-		err = errors.Join(err, manager.Step(c.Context(), time.Now().Add(c.elapsed)))
+		err = errors.Join(err, manager.Step(c.Context(), c.startTime.Add(c.elapsed)))
 	}
 	return err
 }
