@@ -85,6 +85,7 @@ func (f *firing) hasFinalEvidence() bool {
 // chooseSubject returns the subject of the next draw, and whether one is due. Only a refresh has a Previous.
 func (f *firing) chooseSubject(now time.Time) (subject evidence.Subject, isDue bool) {
 	subject = evidence.Subject{Fields: f.fields, Measure: f.subject.Unit.Measure(), FirstEpoch: traffic.EpochAt(f.subject.Since), IsPartial: f.subject.Partial}
+	subject.HarmfulVectors = f.harmfulVectors
 	if subject.Period, isDue = f.choosePeriod(now); isDue || !f.isRefreshDue(now) {
 		return subject, isDue
 	}
@@ -168,6 +169,7 @@ func (m *Manager) CollectEvidence(ctx context.Context, now time.Time) error {
 	defer m.mutex.Unlock()
 	m.lastDrawCost = cost
 	for index, f := range batch {
+		f.harmfulVectors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.harmfulVectors, outcomes[index].HarmfulVectors))))
 		if subjects[index].Previous != nil {
 			if f.acceptRefresh(outcomes[index], subjects[index].Period.Epoch()) {
 				m.evidenceVersion.Add(1)

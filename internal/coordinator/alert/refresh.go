@@ -22,6 +22,8 @@ type refresh struct {
 	isAnnounced bool
 	// refreshedEpoch is the epoch of the last draw, or 0.
 	refreshedEpoch traffic.Epoch
+	// harmfulVectors is as in evidence.Subject.
+	harmfulVectors []string
 }
 
 func (r *refresh) updateLatest(alert Alert, rules []Rule) {

@@ -13,6 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/draw"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
+	"github.com/rivermark/sketchmon/internal/stats/signature"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -73,5 +74,46 @@ func TestRouteIsProvedOnlyWhileItsOwnFloodLasts(t *testing.T) {
 		} else if (index == 2 || index == 3) && found.Epoch != firstEvidenceEpoch {
 			t.Errorf("phase %d has the rule of epoch %d, expected that of %d, so that its routes stay the same", index, found.Epoch, firstEvidenceEpoch)
 		}
+	}
+}
+
+// Only the verification sees the service, which is 2% of the victim's packets. The later ones have the few samples of a large batch.
+func TestRepeatedVerificationDoesNotProveAHarmfulRuleByChance(t *testing.T) {
+	rule := portRule
+	rule.Announce = true
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{rule}})
+	newLoad := func(generate attack.Generator, rate float64) attack.Load {
+		return attack.Load{Generate: generate.Modify(func(p *attack.Packet, _ *rand.Rand) { p.Destination, p.DestinationPort = attack.Victim, 53 }), Rate: rate, EdgeCount: 4}
+	}
+	searched, err := attack.NewFleet(4, 1)
+	testkit.RequireNoError(t, err)
+	verified, err := attack.NewFleet(4, 1)
+	testkit.RequireNoError(t, err)
+	normal := newLoad(attack.Normal, 9800)
+	searched.RecordEpoch(c.firstEpoch-2, 0.01, normal)
+	verified.RecordEpoch(c.firstEpoch-2, 0.05, normal, newLoad(attack.Shapes[0].Generate, 200))
+	c.leader = newEvidenceManager(c, c, new(apitest.History), c.firstEpoch, attack.Normal)
+	verificationCount := 0
+	c.leader.Collector.Draw = func(_ context.Context, _ aggregate.Scope, query draw.Query) (draw.Reply, int) {
+		if query[0].Filter[0].Field.ID != traffic.DstAddr {
+			return searched.Draw(query), len(searched.Edges)
+		}
+		if verificationCount++; verificationCount > 1 {
+			query = slices.Clone(query)
+			query[1].SampleCount = 50
+		}
+		return verified.Draw(query), len(verified.Edges)
+	}
+	now := time.Now()
+	for index := range traffic.Epoch(30) {
+		searched.RecordEpoch(c.firstEpoch+index, 0.002, normal, newLoad(attack.Shapes[0].Generate, 50_000))
+		testkit.RequireNoError(t, c.step(newEpoch(55_000, 65_000, false)))
+		now = now.Add(traffic.EpochDuration)
+		collectEvidence(t, c.leader, now)
+	}
+	state, err := c.leader.DescribeState(t.Context())
+	testkit.RequireNoError(t, err)
+	if found := state.Alerts[0].Evidence; !found.HasVerdict(signature.Unproved) || verificationCount < 10 {
+		t.Errorf("%d verifications give %q, expected at least 10 and an unproved rule", verificationCount, found.Signature.Summary)
 	}
 }

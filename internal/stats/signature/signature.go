@@ -58,8 +58,9 @@ type Signature struct {
 	lacksOldestBaseline bool
 	// mayDropService is set if a term can match the clients of a service that the searched baseline lacks.
 	mayDropService bool
-	// objection, unless empty, is why Verify has left the rule unproved.
+	// objection, unless empty, is why Verify has left the rule unproved. isHarmful is as in findObjection.
 	objection string
+	isHarmful bool
 }
 
 // HasRule reports whether the terms are a rule, proved or not.

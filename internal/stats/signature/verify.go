@@ -122,10 +122,12 @@ func (t tallies[K]) boundShare(key K) Share {
 }
 
 // Verify changes the verdict from Attack to Unproved unless observations, one for each of ListClasses, show that the rule is harmless.
-// Otherwise it sets each Term.FloodedUntil to end.
-func (s *Signature) Verify(observations []Observation, end time.Time) {
-	if objection := findObjection(s.parseTerms(), observations); objection != "" {
-		s.Verdict, s.objection = Unproved, objection
+// Otherwise it sets each Term.FloodedUntil to end. harmfulVectors are from ListHarmfulVectors of earlier rules on the same baselines.
+// A rule with one of them must pass by its upper bound, since one of many repeated estimates would pass by chance.
+func (s *Signature) Verify(observations []Observation, end time.Time, harmfulVectors []string) {
+	needsBound := slices.ContainsFunc(s.Terms, func(t Term) bool { return slices.Contains(harmfulVectors, t.Vector) })
+	if objection, isHarmful := findObjection(s.parseTerms(), observations, needsBound); objection != "" {
+		s.Verdict, s.objection, s.isHarmful = Unproved, objection, isHarmful
 		s.Summary = s.buildSummary()
 		return
 	}
@@ -134,19 +136,30 @@ func (s *Signature) Verify(observations []Observation, end time.Time) {
 	}
 }
 
+// ListHarmfulVectors returns the vectors of a rule that Verify has found to match too many earlier packets, or nil.
+func (s *Signature) ListHarmfulVectors() (vectors []string) {
+	for _, t := range s.Terms {
+		if s.isHarmful {
+			vectors = append(vectors, t.Vector)
+		}
+	}
+	return vectors
+}
+
 // SkipVerification changes the verdict from Attack to Unproved, for lack of the samples of some edges. reason completes a sentence.
 func (s *Signature) SkipVerification(reason string) {
 	s.Verdict, s.Partial, s.objection = Unproved, true, reason
 	s.Summary = s.buildSummary()
 }
 
-// findObjection returns "" if terms spare the packets and the new connections of each destination and customer.
-func findObjection(terms []*term, observations []Observation) string {
+// findObjection returns "" if terms spare the packets and the new connections of each destination and customer. isHarmful is set if
+// they do not spare the packets. needsBound is as in Verify.
+func findObjection(terms []*term, observations []Observation, needsBound bool) (objection string, isHarmful bool) {
 	// A small service is too few of a whole fleet's samples to show.
 	if slices.ContainsFunc(terms, func(t *term) bool {
 		return t.conjunction[traffic.DstAddr] == nil && t.conjunction[traffic.SrcPrefix] == nil
 	}) {
-		return "it names no address, so it applies to every service of the fleet"
+		return "it names no address, so it applies to every service of the fleet", false
 	}
 	type tenant struct {
 		classIndex int
@@ -163,12 +176,12 @@ func findObjection(terms []*term, observations []Observation) string {
 		packets.addTraffic(o.Earlier, terms, readHandshake)
 		tenants.addTraffic(o.Earlier, terms, func(sample *draw.Sample) tenant { return tenant{index, sample.Value(traffic.Customer)} })
 	}
-	if share := packets.boundShare(handshake{}); !isHarmless(share) {
-		return fmt.Sprintf("on all edges, it matches %s of the earlier packets of its destinations", share)
+	if share := packets.boundShare(handshake{}); !isHarmless(share) || needsBound && share.Upper >= maxCollateralShare {
+		return fmt.Sprintf("on all edges, it matches %s of the earlier packets of its destinations", share), true
 	}
 	for key := range tenants {
 		if tenants.boundShare(key).Lower >= maxCollateralShare {
-			return fmt.Sprintf("it matches over %g%% of the earlier packets of one of its destinations or customers", 100*maxCollateralShare)
+			return fmt.Sprintf("it matches over %g%% of the earlier packets of one of its destinations or customers", 100*maxCollateralShare), true
 		}
 	}
 	for _, o := range observations {
@@ -177,12 +190,12 @@ func findObjection(terms []*term, observations []Observation) string {
 		switch share := earlierHandshakes.boundShare(o.handshake); {
 		// Scanners send segments without options too, and an earlier part of the attack can be in one baseline.
 		case share.Lower >= maxCollateralShare && (o.handshake.hasOptions || !hasOther || otherHandshakes.boundShare(o.handshake).Lower >= maxCollateralShare):
-			return fmt.Sprintf("it matches %s of the earlier new connections of its destinations", share)
+			return fmt.Sprintf("it matches %s of the earlier new connections of its destinations", share), false
 		case o.handshake.hasOptions && (!hasEarlier || share.Upper >= maxCollateralShare):
-			return "real handshakes can have these lengths, and its destinations had too few new connections to prove that theirs differ"
+			return "real handshakes can have these lengths, and its destinations had too few new connections to prove that theirs differ", false
 		}
 	}
-	return ""
+	return "", false
 }
 
 // Renew returns a copy of s, a rule that has passed Verify, whose terms that still match a flood in current are flooded until its end. It returns

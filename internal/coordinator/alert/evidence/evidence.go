@@ -89,12 +89,16 @@ type Subject struct {
 	IsPartial bool
 	// Previous, unless nil, is the evidence of an earlier period. Its rule is renewed while it still describes the flood.
 	Previous *Evidence
+	// HarmfulVectors has those of the alert's earlier outcomes.
+	HarmfulVectors []string
 }
 
 // Outcome is the evidence of a Subject, and the rate that the edges have counted for it.
 type Outcome struct {
 	*Evidence
 	Rate float64
+	// HarmfulVectors are those of a rule that has failed its verification by the packets that it matches.
+	HarmfulVectors []string
 }
 
 // Collector is not safe for concurrent use.
@@ -141,7 +145,7 @@ func (c *Collector) Collect(ctx context.Context, scope aggregate.Scope, subjects
 	cost += c.verifyRules(ctx, checks)
 	// A rule whose flood continues is replaced only by one that has passed its verification.
 	for index, renewed := range renewals {
-		if renewed != nil && !outcomes[index].HasVerdict(signature.Attack) {
+		if outcomes[index].HarmfulVectors = outcomes[index].Signature.ListHarmfulVectors(); renewed != nil && !outcomes[index].HasVerdict(signature.Attack) {
 			outcomes[index].Evidence = renewed
 		}
 	}

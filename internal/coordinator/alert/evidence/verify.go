@@ -19,7 +19,7 @@ const (
 	SealDelay = time.Second
 	// One call of Collect has up to maxVerificationDrawCount further draws. Each has verificationSampleCount samples, and
 	// each of its selections at most maxSelectionSampleCount.
-	maxVerificationDrawCount, verificationSampleCount, maxSelectionSampleCount = 4, 16_000, 3200
+	maxVerificationDrawCount, verificationSampleCount, maxSelectionSampleCount = 4, draw.MaxSampleCount, 3200
 )
 
 // ruleCheck is the verification of one signature.
@@ -76,7 +76,7 @@ func (c *Collector) verifyRules(ctx context.Context, checks []*ruleCheck) (cost 
 		if check.gap != "" {
 			check.signature.SkipVerification(check.gap)
 		} else {
-			check.signature.Verify(check.observations, check.Period.Start.Add(check.Period.Duration))
+			check.signature.Verify(check.observations, check.Period.Start.Add(check.Period.Duration), check.HarmfulVectors)
 		}
 	}
 	return cost
