@@ -174,7 +174,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Now:               self.ReadClock,
 		Logger:            self.Logger,
 		Registerer:        registry,
-		FindDiskPressure:  self.FindDiskPressure,
+		FindDiskSpace:     self.FindDiskSpace,
 		ListAddresses:     self.ListIngestAddresses,
 		FindRetention:     func() time.Duration { return self.FindRetention().Summaries },
 	})

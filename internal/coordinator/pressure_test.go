@@ -48,3 +48,46 @@ func TestShardWithFullDisksDefersSummariesAndLosesNone(t *testing.T) {
 		}
 	})
 }
+
+// Other data has filled the disks. The backlog of an outage is small beside their free space, so none of it waits.
+func TestSmallBacklogIsNotDeferredOnNearlyFullDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs for 46 minutes of virtual time")
+	}
+	const totalBytes, outageDuration = 100 << 30, 20 * time.Minute
+	for name, test := range map[string]struct {
+		freeBytes uint64
+		setOutage func(c *testcluster.Cluster, host *testcluster.Host, isDown bool)
+	}{
+		"stopped shard": {totalBytes / 25, func(c *testcluster.Cluster, _ *testcluster.Host, isDown bool) {
+			if isDown {
+				c.StopShard(0)
+			} else {
+				c.StartShard(0)
+			}
+		}},
+		"late summaries": {totalBytes / 100, func(_ *testcluster.Cluster, host *testcluster.Host, isDown bool) { host.SetCutOff(isDown) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Run(t, func(t *testing.T) {
+				c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Retention: time.Minute})
+				c.Shards[0][0].SetFreeSpace(test.freeBytes, totalBytes)
+				host := c.NewHost("edge-1")
+				testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "fra"}))
+				host.Start()
+				time.Sleep(2 * time.Minute)
+				start := time.Now().Truncate(time.Minute)
+				test.setOutage(c, host, true)
+				time.Sleep(outageDuration)
+				test.setOutage(c, host, false)
+				time.Sleep(time.Minute)
+				for _, request := range []query.Request{{}, {Start: start, End: start.Add(outageDuration)}} {
+					request.Dimension = traffic.DstPort
+					if answer, err := c.Admin().Query(t.Context(), request); err != nil || answer.Partial {
+						t.Errorf("a minute after the outage, %+v has the answer %+v, %v, expected a complete one", request, answer, err)
+					}
+				}
+			})
+		})
+	}
+}

@@ -45,7 +45,7 @@ func hasBackfillSpace(state *store.State, span backfill.Span, current traffic.Ep
 
 func (s *Server) hasBackfillSpace(span backfill.Span) bool {
 	retainedCount := int(s.config.FindRetention() / traffic.EpochDuration)
-	return s.admission.checkSpace(span.First) == nil && hasBackfillSpace(s.config.Store.State(), span, traffic.EpochAt(s.config.Now()), retainedCount)
+	return s.admission.checkSpace(span.First, 0, 0) == nil && hasBackfillSpace(s.config.Store.State(), span, traffic.EpochAt(s.config.Now()), retainedCount)
 }
 
 func (s *session) sendCredits(count int) {

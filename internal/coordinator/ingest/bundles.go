@@ -61,7 +61,7 @@ func (a *admission) submitBundle(b bundle.Bundle, done bundleFunc) {
 		finish(outcomes, nil)
 		return
 	}
-	if err := a.checkSpace(members[0].Epoch); err != nil {
+	if err := a.checkSpace(members[0].Epoch, len(members), b.CountBytes()); err != nil {
 		refuse(bundle.Retry, err)
 		return
 	}

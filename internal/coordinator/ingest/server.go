@@ -75,8 +75,8 @@ type Config struct {
 	ListAddresses func() []string
 	// FindRetention returns how long the shard stores summaries.
 	FindRetention func() time.Duration
-	// FindDiskPressure, if not nil, describes the disks of the shard's members. It may block.
-	FindDiskPressure func() store.DiskPressure
+	// FindDiskSpace, if not nil, describes the disks of the shard's members. It may block.
+	FindDiskSpace func() store.DiskSpace
 	// ReadClockForEdges answers the edges' probes.
 	ReadClockForEdges func() (now time.Time, isCorroborated bool)
 	// Now reads the shard's wall clock.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
@@ -17,11 +18,25 @@ const (
 	maxRefusalCount = 1 << 16
 )
 
-// watchDisks keeps diskPressure up to date until ctx ends, so that no summary waits for a measurement. It sends the refusals after each.
+// diskPressure is a measurement of nearly full disks.
+type diskPressure struct {
+	store.DiskSpace
+	offered *offeredSummaries
+}
+
+// offeredSummaries counts the summaries that edges have sent since the disks became nearly full.
+type offeredSummaries struct{ summaryCount, byteCount atomic.Uint64 }
+
+// watchDisks keeps a.pressure up to date until ctx ends, so that no summary waits for a measurement. It sends the refusals after each.
 func (a *admission) watchDisks(ctx context.Context) {
 	defer a.sendRefusals()
-	for isRunning := a.config.FindDiskPressure != nil; isRunning; isRunning = wait.Sleep(ctx, pressureInterval) {
-		a.diskPressure.Store(int32(a.config.FindDiskPressure()))
+	offered := &offeredSummaries{}
+	for isRunning := a.config.FindDiskSpace != nil; isRunning; isRunning = wait.Sleep(ctx, pressureInterval) {
+		if space := a.config.FindDiskSpace(); space.Pressure != store.DiskAmple {
+			a.pressure.Store(&diskPressure{space, offered})
+		} else if a.pressure.Swap(nil) != nil {
+			offered = &offeredSummaries{}
+		}
 		a.sendRefusals()
 	}
 }
@@ -48,12 +63,14 @@ func (a *admission) sendRefusals() {
 }
 
 // checkSpace returns an error if the summaries of epoch must stay in their edges' spools for now.
-func (a *admission) checkSpace(epoch traffic.Epoch) error {
-	pressure := store.DiskPressure(a.diskPressure.Load())
-	if pressure == store.DiskAmple {
+// The caller has received summaryCount of them, with byteCount bytes in all.
+func (a *admission) checkSpace(epoch traffic.Epoch, summaryCount, byteCount int) error {
+	pressure := a.pressure.Load()
+	if pressure == nil {
 		return nil
 	}
-	err := a.config.Store.State().CheckSpace(pressure, epoch, int(a.config.FindRetention()/traffic.EpochDuration))
+	meanBytes := pressure.offered.byteCount.Add(uint64(byteCount)) / max(pressure.offered.summaryCount.Add(uint64(summaryCount)), 1)
+	err := a.config.Store.State().CheckSpace(pressure.DiskSpace, epoch, int(a.config.FindRetention()/traffic.EpochDuration), meanBytes)
 	if err != nil {
 		a.deferralLog.Do(func() {
 			a.config.Logger.Warn("deferring summaries, which their edges spool for a day", "epoch", epoch, "cause", err)

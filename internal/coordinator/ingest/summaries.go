@@ -23,9 +23,9 @@ const correctionTimeout = time.Hour
 type admission struct {
 	config         *Config
 	live, backfill *commitQueue
-	// diskPressure is a store.DiskPressure.
-	diskPressure atomic.Int32
-	deferralLog  rate.Sometimes
+	// pressure is nil while the disks have ample space.
+	pressure    atomic.Pointer[diskPressure]
+	deferralLog rate.Sometimes
 	// refusalMutex protects refusals, which answer the deferred summaries.
 	refusalMutex sync.Mutex
 	refusals     []func()
@@ -38,7 +38,7 @@ func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowle
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
 		return
 	}
-	if err := a.checkSpace(candidate.Epoch); err != nil {
+	if err := a.checkSpace(candidate.Epoch, 1, len(candidate.Data)); err != nil {
 		a.deferRefusal(func() { acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error()) })
 		return
 	}

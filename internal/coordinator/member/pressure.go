@@ -1,6 +1,7 @@
 package member
 
 import (
+	"math"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
@@ -15,11 +16,27 @@ var pressureReserves = []struct{ share, minBytes, maxBytes float64 }{
 	{0.005, 16 << 20, 128 << 20},
 }
 
-// FindDiskPressure returns the least pressure that a majority of the shard's members has, from their last reports.
+// spareShare of a disk's free space is the store.DiskSpace.SpareBytes of all its coordinators.
+const spareShare = 0.25
+
+// FindDiskSpace returns the most space that a majority of the shard's members has, from their last reports.
 // The shard needs no other member, so one full disk defers nothing.
-func (m *Member) FindDiskPressure() store.DiskPressure {
+func (m *Member) FindDiskSpace() store.DiskSpace {
 	spaces, _ := m.listSpaces()
-	return combinePressures(spaces)
+	spareBytes := spareShare * float64(combineFreeBytes(spaces)) / float64(m.CountMachineCoordinators())
+	return store.DiskSpace{Pressure: combinePressures(spaces), SpareBytes: uint64(spareBytes)}
+}
+
+// combineFreeBytes returns the most free space that a majority of spaces has. A disk of unknown size has no limit.
+func combineFreeBytes(spaces []*peerpb.HistorySpace) uint64 {
+	freeBytes := make([]uint64, len(spaces))
+	for index, space := range spaces {
+		if freeBytes[index] = space.GetFreeBytes(); space.GetTotalBytes() == 0 {
+			freeBytes[index] = math.MaxInt64
+		}
+	}
+	slices.Sort(freeBytes)
+	return freeBytes[(len(freeBytes)-1)/2]
 }
 
 func combinePressures(spaces []*peerpb.HistorySpace) store.DiskPressure {

@@ -28,3 +28,18 @@ func TestDiskPressureIsThatOfAMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestFreeSpaceIsThatOfAMajority(t *testing.T) {
+	describeFree := func(freeBytes uint64) *peerpb.HistorySpace {
+		return &peerpb.HistorySpace{FreeBytes: freeBytes, TotalBytes: 100}
+	}
+	for expected, spaces := range map[uint64][]*peerpb.HistorySpace{
+		1: {describeFree(9), describeFree(1)},
+		2: {describeFree(9), describeFree(1), describeFree(2)},
+		3: {newUnmeasuredSpace(0), describeFree(1), describeFree(3)},
+	} {
+		if actual := combineFreeBytes(spaces); actual != expected {
+			t.Errorf("%v gives %d free bytes, expected %d", spaces, actual, expected)
+		}
+	}
+}

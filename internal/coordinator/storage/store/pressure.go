@@ -13,13 +13,21 @@ type DiskPressure int32
 // Each pressure also defers what the previous one does.
 const (
 	DiskAmple DiskPressure = iota
-	// DiskLow defers an epoch until retention has deleted the earlier ones beyond it, which history must record first.
+	// DiskLow defers an epoch while the earlier ones beyond the retention, which history must record first, exceed DiskSpace.SpareBytes.
 	DiskLow
-	// DiskVeryLow defers late summaries, which stay on disk for a day.
+	// DiskVeryLow defers late summaries while the stored ones, which stay on disk for a day, exceed DiskSpace.SpareBytes.
 	DiskVeryLow
 	// DiskFull defers every summary.
 	DiskFull
 )
+
+// DiskSpace describes the disks of a majority of a shard's members.
+type DiskSpace struct {
+	Pressure DiskPressure
+	// SpareBytes is what late summaries, and those beyond the retention, may each take under Pressure.
+	// So a disk that other data has filled still takes a backlog that is small beside its free space.
+	SpareBytes uint64
+}
 
 // retentionLagCount is how many epochs beyond the retention are stored while history and the cutoff keep up.
 const retentionLagCount = 3
@@ -29,14 +37,17 @@ var (
 	errDiskFull    = errors.New("the shard's disks are nearly full")
 )
 
-// CheckSpace returns an error if a summary of epoch must wait under pressure. It counts only earlier epochs, which
-// history and retention can delete without that summary. So a wait at DiskLow always ends.
-func (s *State) CheckSpace(pressure DiskPressure, epoch traffic.Epoch, retainedCount int) error {
-	switch {
-	case pressure >= DiskFull, pressure >= DiskVeryLow && epoch < s.Cutoff:
+// CheckSpace returns an error if a summary of epoch must wait for space. summaryBytes is the mean size of a summary.
+// It counts only earlier epochs, which history and retention can delete without that summary. So a wait at DiskLow always ends.
+func (s *State) CheckSpace(space DiskSpace, epoch traffic.Epoch, retainedCount int, summaryBytes uint64) error {
+	if space.Pressure >= DiskFull || space.Pressure >= DiskVeryLow && epoch < s.Cutoff && s.Feed.SumLateBytes() >= space.SpareBytes {
 		return errDiskFull
-	case pressure >= DiskLow && s.Feed.From(s.Cutoff).Before(epoch).Len() > retainedCount+retentionLagCount:
-		return errHistoryLags
+	}
+	earlier, surplusBytes := s.Feed.From(s.Cutoff).Before(epoch), uint64(0)
+	for index := retainedCount + retentionLagCount; space.Pressure >= DiskLow && index < earlier.Len(); index++ {
+		if surplusBytes += earlier.At(index).Stored.GetCardinality() * summaryBytes; surplusBytes >= space.SpareBytes {
+			return errHistoryLags
+		}
 	}
 	return nil
 }

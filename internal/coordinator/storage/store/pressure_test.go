@@ -16,8 +16,29 @@ func TestEachDiskPressureDefersMoreSummaries(t *testing.T) {
 	}
 	for epoch, firstDeferring := range map[traffic.Epoch]DiskPressure{surplus: DiskLow, late: DiskVeryLow, retained: DiskFull} {
 		for pressure := DiskAmple; pressure <= DiskFull; pressure++ {
-			if err := state.CheckSpace(pressure, epoch, retainedCount); (err != nil) != (pressure >= firstDeferring) {
+			if err := state.CheckSpace(DiskSpace{Pressure: pressure}, epoch, retainedCount, 1); (err != nil) != (pressure >= firstDeferring) {
 				t.Errorf("epoch %d at pressure %d has the error %v, expected one from pressure %d on", epoch, pressure, err, firstDeferring)
+			}
+		}
+	}
+}
+
+func TestBacklogIsDeferredOnlyBeyondTheSpareBytes(t *testing.T) {
+	const cutoff, retainedCount, surplusCount, edgeCount, summaryBytes = 1000, 10, 20, 5, 100
+	const late, live traffic.Epoch = cutoff - 1, cutoff + retainedCount + retentionLagCount + surplusCount
+	const backlogBytes = surplusCount * edgeCount * summaryBytes
+	state := &State{Cutoff: cutoff}
+	for epoch := late; epoch < live; epoch++ {
+		entry := feed.NewEntry(epoch)
+		if entry.Stored.AddRange(0, edgeCount); epoch == late {
+			entry.LateBytes = backlogBytes
+		}
+		state.Feed = state.Feed.Put(entry)
+	}
+	for _, epoch := range []traffic.Epoch{late, live} {
+		for spareBytes, isDeferred := range map[uint64]bool{backlogBytes: true, backlogBytes + 1: false} {
+			if err := state.CheckSpace(DiskSpace{DiskVeryLow, spareBytes}, epoch, retainedCount, summaryBytes); (err != nil) != isDeferred {
+				t.Errorf("epoch %d with %d spare bytes has the error %v, expected one: %t", epoch, spareBytes, err, isDeferred)
 			}
 		}
 	}
