@@ -57,6 +57,10 @@ func checkLeastBudget(t *testing.T, names ...string) {
 			shortened := slices.DeleteFunc(slices.Clone(history.Levels), func(level api.HistoryLevel) bool { return !level.IsShortened })
 			evicts := len(names) > 1
 			hasEvictedMinutes := len(shortened) > 0 && shortened[0].Level == "minute" && shortened[0].Start.Equal(whole.End)
+			// A majority also sets the limit of billing data, but no budget deletes epochs or the hours of the current day.
+			if slices.ContainsFunc(shortened, func(level api.HistoryLevel) bool { return level.Level != "minute" && level.Level != "five_minutes" }) {
+				t.Fatalf("%s has shortened %+v, expected only minutes and five-minute periods", node.Config.Name, shortened)
+			}
 			if evicts && !hasEvictedMinutes || !evicts && len(shortened) > 0 || history.CoarseningFactor == 1 || history.BudgetBytes > member.MinHistoryBytes {
 				t.Fatalf("%s has the history %+v, expected coarsening, and evicted minutes before %s: %t", node.Config.Name, history, whole.End, evicts)
 			}
