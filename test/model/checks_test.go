@@ -208,6 +208,11 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 	// A host can join and report while the reads run, before the model knows it.
 	isExpected := func(e edgeEpoch) bool { return e.isRequired || hasID(coverage.CoveredIDs, e.host.id) }
 	if total := m.sumKey(s, filter(m.listEdgeEpochs(s, first, last, false), isExpected), ""); total > 0 && m.isGapPredictable(s, first, last, coverage) {
+		// A partial answer may leave out all the traffic of a host that had an earlier map.
+		edgeEpochs := m.listEdgeEpochs(s, first, last, true)
+		reassigned := m.sumKey(s, filter(edgeEpochs, func(e edgeEpoch) bool {
+			return answer.Partial && slices.ContainsFunc(edgeEpochs, func(other edgeEpoch) bool { return other.host == e.host && hasStaleMap(other) })
+		}), "")
 		for _, gap := range coverage.Degraded {
 			// The refused summaries of a clone are uncounted traffic. Their packets have the edge's mean length.
 			s.edge = getHostName(gap)
@@ -216,8 +221,9 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 				total += float64(gap.LostPackets) * m.sumKey(s, own, "") / m.sumKey(packets, own, "")
 			}
 		}
-		if expected := answer.Total / total; math.Abs(coverage.EstimatedTrafficShare-expected) > maxShareError {
-			return fmt.Errorf("the estimated traffic share is %.3f, expected about %.3f", coverage.EstimatedTrafficShare, expected)
+		lowest, highest := (answer.Total-reassigned)/total, answer.Total/total
+		if share := coverage.EstimatedTrafficShare; share < lowest-maxShareError || share > highest+maxShareError {
+			return fmt.Errorf("the estimated traffic share is %.3f, expected about %.3f to %.3f", share, lowest, highest)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -88,8 +89,10 @@ func (a *Aggregate) classifyReport(report *edgeReport, dimension traffic.Dimensi
 		table = a.findTable(&report.Report, dimension)
 	}
 	status := coverage.Classify(report.edge, a.direction, source, table != nil)
-	if status.IsCounted() && status.Loss.Reason == "" && table.MayLackReassigned() {
-		status.Loss.Reason = traffic.ReasonConfigurationMismatch
+	if status.IsCounted() && table.MayLackReassigned() {
+		status.Loss.Reason = cmp.Or(status.Loss.Reason, traffic.ReasonConfigurationMismatch)
+		packets, bytes := table.BoundReassignedVolume()
+		status.Reassigned = coverage.Volume{min(packets, status.Load[coverage.PacketsIndex].Sum), min(bytes, status.Load[coverage.BytesIndex].Sum)}
 	}
 	status.EstimateLoad(a.config.EstimateLoad, report.edge.ID, a.direction)
 	return status, table

@@ -137,6 +137,10 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 	if slices.ContainsFunc(c.Degraded, Gap.hasMismatch) && facts.Catalog.isUnaffectedByMaps() {
 		c.Degraded = removeMismatches(c.Degraded)
 		c.UnlistedDegraded = slices.DeleteFunc(c.UnlistedDegraded, func(count GapCount) bool { return count.Reason == traffic.ReasonConfigurationMismatch })
+		// All the uncounted traffic then belongs to other customers.
+		if len(c.Degraded) == 0 && c.CoveredEdgeEpochCount == c.ExpectedEdgeEpochCount {
+			coveredTraffic = c.EstimatedTotal
+		}
 	}
 	c.Degraded = facts.appendAmendedGaps(c.Degraded, shards, options.IsRange)
 	if options.AbridgesGaps {
@@ -149,8 +153,7 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 		c.Covered = facts.listNames(joined.covered)
 	}
 	c.IsShardLoadUnknown = unknownLoadCount > 0
-	c.IsLoadUnknown = c.IsLoadUnknown || c.IsShardLoadUnknown ||
-		slices.ContainsFunc(c.Degraded, func(gap Gap) bool { return gap.Reason != traffic.ReasonCountedLoss })
+	c.IsLoadUnknown = c.IsLoadUnknown || c.IsShardLoadUnknown || slices.ContainsFunc(c.Degraded, Gap.hasUnknownLoss)
 	c.EdgeEpochShare, c.EstimatedTrafficShare = 1, 1
 	if expectedCount := float64(c.ExpectedEdgeEpochCount); expectedCount > 0 {
 		c.EdgeEpochShare = float64(c.CoveredEdgeEpochCount) / expectedCount

@@ -91,6 +91,17 @@ func (g Gap) hasMismatch() bool {
 	return g.Reason == traffic.ReasonConfigurationMismatch || strings.Contains(string(g.Reasons), string(traffic.ReasonConfigurationMismatch))
 }
 
+// hasUnknownLoss reports whether g, the gap of a degraded edge, has a reason whose traffic is not in Tally.LostVolume.
+func (g Gap) hasUnknownLoss() bool {
+	if g.Reason != traffic.ReasonConfigurationMismatch {
+		return g.Reason != traffic.ReasonCountedLoss // Any other reason has precedence over that one.
+	}
+	counts := g.CountReasons()
+	delete(counts, traffic.ReasonConfigurationMismatch)
+	delete(counts, traffic.ReasonCountedLoss)
+	return len(counts) > 0
+}
+
 // removeMismatches returns gaps without their epochs of traffic.ReasonConfigurationMismatch. It overwrites gaps.
 func removeMismatches(gaps []Gap) []Gap {
 	kept := gaps[:0]

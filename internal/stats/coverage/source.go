@@ -97,6 +97,8 @@ type Status struct {
 	Load Load
 	// Loss makes a counted edge degraded, unless it is zero.
 	Loss Loss
+	// Reassigned is the part of Load that a table by customer omits, since the edge got the customer map late.
+	Reassigned Volume
 }
 
 // IsCounted reports whether the edge's counts belong in the answer.

@@ -96,7 +96,7 @@ type Tally struct {
 	// Loads sums each edge's missing epochs that had a known load. Their mean stands for every epoch
 	// of its gap, so that the estimate follows a later change of the gap.
 	Loads map[traffic.EdgeID]Load
-	// CoveredVolume was counted, and LostVolume is counted loss.
+	// CoveredVolume was counted, and LostVolume is counted loss and the sum of Status.Reassigned.
 	CoveredVolume, LostVolume Volume
 	// ExemptCount is the number of edge-epochs that are covered without a count.
 	ExemptCount int
@@ -125,9 +125,19 @@ func (t *Tally) AddStatus(edge *traffic.Edge, status Status) {
 		t.Covered.Add(uint32(edge.ID))
 		t.CoveredVolume = t.CoveredVolume.addScaled(Volume{status.Load[PacketsIndex].Sum, status.Load[BytesIndex].Sum}, 1)
 		t.AddLoss(edge, status.Loss, 1, 1)
+		t.MarkUncounted(status.Reassigned)
 	default:
 		t.AddMissing(edge, status.Missing, 1)
 		t.Loads[edge.ID] = t.Loads[edge.ID].Add(status.Load)
+	}
+}
+
+// MarkUncounted moves volume from CoveredVolume to LostVolume.
+func (t *Tally) MarkUncounted(volume Volume) {
+	for measure := range volume {
+		moved := min(volume[measure], t.CoveredVolume[measure])
+		t.CoveredVolume[measure] -= moved
+		t.LostVolume[measure] += moved
 	}
 }
 

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"math"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
@@ -82,4 +83,13 @@ func (t *Table) EstimateReassigned() (counts Counts, isReassigned bool) {
 // MayLackReassigned reports whether ReassignCustomers may have omitted a count of the table's edge, which can be in its site's table.
 func (t *Table) MayLackReassigned() bool {
 	return t.reassignment != nil && (t.reassignment.counts.Packets.Value > 0 || t.cut != nil)
+}
+
+// BoundReassignedVolume returns the traffic that ReassignCustomers has omitted of the table's edge, if MayLackReassigned.
+// It is infinite for a cut table, since the site's table does not show that edge's part.
+func (t *Table) BoundReassignedVolume() (packets, bytes float64) {
+	if t.cut != nil {
+		return math.Inf(1), math.Inf(1)
+	}
+	return t.reassignment.counts.Packets.Value, t.reassignment.counts.Bytes.Value
 }

@@ -13,14 +13,14 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// queryCounts is "query [from=MARK] [to=MARK] [region=REGION] [edge=NAME] [by-customer] [keys=(KEY,...)] [from-rows] [check-bounds] [NODES]". It asks the first of
+// queryCounts is "query [from=MARK] [to=MARK] [region=REGION] [edge=NAME] [by-customer] [keys=(KEY,...)] [from-rows] [check-bounds] [show-share] [NODES]". It asks the first of
 // NODES for the ingress packets from the epoch of from until before that of to. The default end is the last epoch whose
 // summaries are due, and the default length one epoch.
 //
 // It prints whether the answer is complete, and compares each key's count with the hosts' true traffic: "exact", "short"
 // or "excessive". A complete answer that is not exact fails the test, unless the line has the flag
 // may-be-wrong, for a known bug or a case outside the fault model. With check-bounds, each interval must hold the true
-// count of the covered edges.
+// count of the covered edges. show-share also prints the counted share of the traffic.
 func queryCounts(s *Scenario, line *Line) (string, error) {
 	end := s.FindMark(line, "to", traffic.EpochAt(time.Now().Add(-3*time.Second-time.Millisecond)))
 	first := s.FindMark(line, "from", end-1)
@@ -34,7 +34,7 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	} else {
 		request.Start, request.End = first.Start(), end.Start()
 	}
-	mayBeWrong, checksBounds := line.Flag("may-be-wrong"), line.Flag("check-bounds")
+	mayBeWrong, checksBounds, showsShare := line.Flag("may-be-wrong"), line.Flag("check-bounds"), line.Flag("show-share")
 	answer, err := s.ListSelectedNodes(line)[0].Client.Query(s.T.Context(), request)
 	if err != nil {
 		return "", err
@@ -54,7 +54,11 @@ func queryCounts(s *Scenario, line *Line) (string, error) {
 	if !answer.Partial && verdict != "exact" && !mayBeWrong {
 		s.T.Errorf("%s: a complete answer has the counts %v, expected %v", line.Pos, actual, expected)
 	}
-	return describeAnswer(answer, verdict), nil
+	description := describeAnswer(answer, verdict)
+	if showsShare {
+		description += fmt.Sprintf("; share %.2f, load unknown: %t", answer.Coverage.EstimatedTrafficShare, answer.Coverage.IsLoadUnknown)
+	}
+	return description, nil
 }
 
 func (s *Scenario) checkBounds(line *Line, request query.Request, answer *query.Answer, first, end traffic.Epoch) {
