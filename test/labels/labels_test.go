@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -433,6 +434,26 @@ func TestRepeatedImportRemovesTheLabelOfAnEmptiedCell(t *testing.T) {
 			must(admin.Enroll(t.Context(), edges, directory))
 			if sets := must(admin.ListLabels(t.Context())); len(sets) != 1 || sets[0].Labels["provider"] != provider || sets[0].Labels["role"] != "cache" {
 				t.Errorf("the labels are %+v, expected only fra-1's role and the provider %q", sets, provider)
+			}
+		}
+	})
+}
+
+func TestImportMayHaveMoreLabelColumnsThanAnEdgeHasLabels(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		const columnCount = 3 * traffic.MaxLabelCount
+		admin, directory := testcluster.Start(t, testcluster.Options{MemberCount: 1}).Admin(), t.TempDir()
+		header := "edge,region"
+		for index := range columnCount {
+			header += ",l" + strconv.Itoa(index)
+		}
+		for _, index := range []int{columnCount - 1, 0} {
+			row := "fra-1,fra," + strings.Repeat(",", index) + "x" + strings.Repeat(",", columnCount-1-index)
+			_, err := admin.Enroll(t.Context(), must(client.ReadFleetFile(testkit.WriteFile(t, "fleet.csv", header+"\n"+row+"\n"))), directory)
+			testkit.RequireNoError(t, err)
+			if sets := must(admin.ListLabels(t.Context())); len(sets) != 1 || len(sets[0].Labels) != 1 || sets[0].Labels["l"+strconv.Itoa(index)] != "x" {
+				t.Errorf("the labels are %+v, expected only l%d", sets, index)
 			}
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -55,12 +54,17 @@ func (c *Client) Enroll(ctx context.Context, edges []api.NewEdge, directory stri
 	}
 	var sets []api.LabelSet
 	for _, edge := range edges {
-		labels := traffic.Labels{}
-		for _, name := range edge.RemovedLabels {
-			labels[name] = ""
+		target := catalog.LabelTarget{Edge: edge.Name}
+		// A file can have more columns than one set can have labels. The sets of a target apply in their order.
+		for names := range slices.Chunk(edge.RemovedLabels, traffic.MaxLabelCount) {
+			removals := traffic.Labels{}
+			for _, name := range names {
+				removals[name] = edge.Labels[name]
+			}
+			sets = append(sets, api.LabelSet{LabelTarget: target, Labels: removals})
 		}
-		if maps.Copy(labels, edge.Labels); len(labels) > 0 {
-			sets = append(sets, api.LabelSet{LabelTarget: catalog.LabelTarget{Edge: edge.Name}, Labels: labels})
+		if len(edge.Labels) > 0 {
+			sets = append(sets, api.LabelSet{LabelTarget: target, Labels: edge.Labels})
 		}
 	}
 	if _, err := c.SetLabels(ctx, sets); err != nil {
