@@ -24,6 +24,8 @@ The catalog has no interfaces, so "does this interface exist" needed a source.
 
 A shard of release 069217c1 lacks the call. Its names then count as known, so that a rolling upgrade makes no answer partial.
 
+An interface that is one of several in a filter is checked against the whole layer, not the request's edge or region. The page and a percentile of keys narrow the scope and keep the filter, so `eth0,bond0` was refused for every edge that has only one of them.
+
 A rule is not refused: one mistyped name in `interface: eth0,eht1` would stop it from watching `eth0`, and so would a standby link. It is evaluated, and has the resolver's error.
 
 ## What was left out

@@ -276,3 +276,30 @@ func TestScrapeOmitsOnlyTheKeysWithAnUnknownName(t *testing.T) {
 		}
 	})
 }
+
+// The page, and a percentile of keys, narrow the scope and keep the filter.
+func TestListOfInterfacesStaysValidInANarrowerScope(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 0)
+		f.startHost("lon-1", api.NewEdge{Region: "lon"}, func(epoch traffic.Epoch) []testcluster.Flow {
+			flows := listFlows(0, epoch)[:1]
+			flows[0].Interface = "bond0"
+			return flows
+		})
+		time.Sleep(12 * time.Minute)
+		const filter = "&interface=eth0,bond0"
+		for _, text := range []string{"dimension=dst_port&key=443&edge=lon-1", "dimension=dst_port&key=443&region=lon"} {
+			if answer, err := f.query(text + filter); err != nil || answer.Partial || answer.Results[0].Estimate != float64(countPackets(0, 0, answer.Epoch)) {
+				t.Errorf("%s returned %+v and %v, expected the traffic of bond0", text, answer, err)
+			}
+		}
+		_, err := f.Admin().ComputePercentiles(t.Context(), must(url.ParseQuery("dimension=edge&key=lon-1&start=6m"+filter)))
+		testkit.RequireNoError(t, err)
+		for _, list := range []string{"eth0", "bond0,eht0"} {
+			if _, err := f.query("dimension=dst_port&key=443&edge=lon-1&interface=" + list); !errors.Is(err, query.ErrBadRequest) {
+				t.Errorf("the interfaces %s of lon-1 returned %v, expected a refusal", list, err)
+			}
+		}
+	})
+}

@@ -31,8 +31,13 @@ func (r *Request) ScanNames(yield func(Name) bool) {
 		}
 	}
 	if list, exists := r.Filters[traffic.Interface]; exists {
+		region, edge := r.Region, r.Edge
+		// A list such as eth0,bond0 spans edges that name their links differently, and must stay valid for each of them.
+		if strings.Contains(list, ",") {
+			region, edge = "", ""
+		}
 		for value := range strings.SplitSeq(list, ",") {
-			names = append(names, newInterfaceName(value, r.Region, r.Edge))
+			names = append(names, newInterfaceName(value, region, edge))
 		}
 	}
 	for index := 0; index < len(r.Keys) && r.Grouping != "" && !r.IsTotalOnly; index++ {
