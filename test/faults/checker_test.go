@@ -152,7 +152,24 @@ func (c *checker) mayHaveClusterMap(h *summaryHistory) bool {
 // a run differ only in customers without traffic.
 func (c *checker) mayCountCustomers(sent exchange, h *summaryHistory) bool {
 	readsSamples := sent.answer != nil && sent.answer.Source == query.SourceRows || sent.request.ShouldPull
-	return c.mayHaveClusterMap(h) || !readsSamples && !slices.Contains(h.customerMaps, "0")
+	return c.mayHaveClusterMap(h) || !readsSamples && h.hasCountsByCustomer()
+}
+
+// hasCountsByCustomer reports whether one spool has both measured with a map that is not empty and sent a countable
+// summary. The empty map of another spool, such as that of a clone that has just started, does not affect that summary.
+func (h *summaryHistory) hasCountsByCustomer() bool {
+	return slices.ContainsFunc(h.events, func(sending edgeEvent) bool {
+		if sending.Sent == nil || sending.Sent.Missing != "" {
+			return false
+		}
+		var customerMaps []string
+		for _, event := range h.events {
+			if event.Spool == sending.Spool && event.CustomerMap != "" {
+				customerMaps = append(customerMaps, event.CustomerMap)
+			}
+		}
+		return len(customerMaps) > 0 && !slices.Contains(customerMaps, "0")
+	})
 }
 
 // isDurable reports whether a request from start to end must find a summary.
@@ -486,7 +503,7 @@ func (c *checker) checkCoveredEdges(sent exchange, coveredIndexes []int) {
 		if !slices.ContainsFunc(h.sent, func(s sentSummary) bool { return s.Missing == "" }) || isBefore(h.conflictAt, sent.start) && !isConflictMarked {
 			c.addViolation(audit.NeverShort, "%s covers an edge that sent no countable summary, or had a known conflict: %s", sent, h)
 		}
-		if sent.needsCustomerMap() && len(h.customerMaps) == 1 && !c.mayCountCustomers(sent, h) {
+		if sent.needsCustomerMap() && !c.mayCountCustomers(sent, h) {
 			c.addViolation(audit.NeverShort, "%s covers an edge with another customer map than %v: %s", sent, c.listCustomerMaps(h.id.epoch), h)
 		}
 		if sent.needsCustomerMap() && !c.mayHaveClusterMap(h) {
