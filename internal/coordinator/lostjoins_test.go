@@ -145,7 +145,7 @@ func TestRotatedCredentialHasTheFirstEpoch(t *testing.T) {
 }
 
 // An operator who enrolls the rotated credential before the confirmation avoids it.
-func TestLimitRepeatedJoinEnrollsARotatedToken(t *testing.T) {
+func TestKnownBugRepeatedJoinEnrollsARotatedToken(t *testing.T) {
 	for _, isEnrolled := range []bool{false, true} {
 		runSubtestInVirtualTime(t, fmt.Sprint("enrolled ", isEnrolled), func(t *testing.T) {
 			c := startCluster(t, time.Hour, 1)
@@ -164,7 +164,7 @@ func TestLimitRepeatedJoinEnrollsARotatedToken(t *testing.T) {
 			case isEnrolled && err == nil:
 				t.Error("the revoked token has joined, although the rotated one is enrolled")
 			case !isEnrolled && err != nil:
-				t.Errorf("the join gives %v; if it refuses the revoked token, the documented limit no longer holds", err)
+				t.Errorf("the join gives %v; if it refuses the revoked token, the bug is gone", err)
 			}
 		})
 	}

@@ -45,21 +45,22 @@ func TestPendingSummariesStartOnlyWithACredentialOfTheirCluster(t *testing.T) {
 	})
 }
 
+func (f *fixture) setHashSecret(secret uint64) {
+	f.change(func() {
+		f.configuration = &ingestpb.Configuration{Schemas: []*ingestpb.Schema{{Sketch: string(traffic.SketchKeyed), Dimensions: []uint32{uint32(traffic.DstPort)}, HashSecret: secret}}}
+	})
+}
+
 func TestPendingSummariesWithoutAnOwnerGoOnlyToTheirCluster(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		setSecret := func(secret uint64) {
-			f.change(func() {
-				f.configuration = &ingestpb.Configuration{Schemas: []*ingestpb.Schema{{Sketch: string(traffic.SketchKeyed), Dimensions: []uint32{uint32(traffic.DstPort)}, HashSecret: secret}}}
-			})
-		}
-		setSecret(1)
+		f.setHashSecret(1)
 		f.sleepUntil(14)
 		f.setAllSilent(true)
 		f.sleepUntil(34)
 		f.stopEdge()
 		testkit.RequireNoError(t, os.WriteFile(filepath.Join(f.config.DataDirectory, "owner"), []byte("damaged"), 0o600))
 
-		setSecret(2)
+		f.setHashSecret(2)
 		f.setAllSilent(false)
 		for range 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -69,9 +70,31 @@ func TestPendingSummariesWithoutAnOwnerGoOnlyToTheirCluster(t *testing.T) {
 			}
 		}
 
-		setSecret(1)
+		f.setHashSecret(1)
 		f.startEdge()
 		f.sleepUntil(64)
 		f.expectReasons(traffic.ReasonStartedMidEpoch, covered, covered)
+	})
+}
+
+// This test shows an open bug, and fails once such a directory keeps its summaries from another cluster.
+func TestKnownBugSpoolWithoutOwnerAndConfigurationCountsInAnotherCluster(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.setHashSecret(1)
+		f.sleepUntil(14)
+		f.setAllSilent(true)
+		f.sleepUntil(34)
+		f.stopEdge()
+		for _, name := range []string{"owner", "configuration"} {
+			testkit.RequireNoError(t, os.Remove(filepath.Join(f.config.DataDirectory, name)))
+		}
+
+		f.setHashSecret(2)
+		f.setAllSilent(false)
+		f.startEdge()
+		f.sleepUntil(64)
+		if header := f.findHeader(1); header.Missing != covered {
+			t.Errorf("epoch 1 has the reason %q in the other cluster, so the bug is gone: remove its known issue", header.Missing)
+		}
 	})
 }

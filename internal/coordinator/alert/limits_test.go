@@ -15,7 +15,7 @@ import (
 	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
-// Each test shows a limit that the manual states, and fails once that is gone.
+// Each test shows a bug of docs/known-issues.md, and fails once that is gone.
 
 // listAlertKeysAfterRise returns the keys that fire if the catalog has the map of catalogRows, and an edge reports a flood of bolt under that of edgeRows.
 func listAlertKeysAfterRise(t *testing.T, catalogRows, edgeRows string) (keys []string) {
@@ -45,22 +45,22 @@ func listAlertKeysAfterRise(t *testing.T, catalogRows, edgeRows string) (keys []
 	return keys
 }
 
-func TestLimitFloodUnderALostMapFiresForNoCustomerOrTheWrongOne(t *testing.T) {
+func TestKnownBugFloodUnderALostMapFiresForNoCustomerOrTheWrongOne(t *testing.T) {
 	const acmeRow, boltRow = "192.0.2.0/24,acme\n", "198.51.100.0/24,bolt\n"
 	if keys := listAlertKeysAfterRise(t, acmeRow+boltRow, acmeRow+boltRow); !slices.Equal(keys, []string{"bolt"}) {
 		t.Fatalf("under the catalog's map the alerts have the keys %q, expected bolt", keys)
 	}
 	if keys := listAlertKeysAfterRise(t, acmeRow, acmeRow+boltRow); len(keys) != 0 {
-		t.Errorf("a customer of only the lost map fires for %q; if that is bolt, the documented limit no longer holds", keys)
+		t.Errorf("a customer of only the lost map fires for %q; if that is bolt, the bug is gone", keys)
 	}
 	// A lost merge has given bolt the ID that acme has in the restored map.
 	if keys := listAlertKeysAfterRise(t, acmeRow, boltRow+"192.0.2.0/24,cask\n"); !slices.Equal(keys, []string{"acme"}) {
-		t.Errorf("a renumbered customer fires for %q instead of acme, so the documented limit no longer holds", keys)
+		t.Errorf("a renumbered customer fires for %q instead of acme, so the bug is gone", keys)
 	}
 }
 
 // The windows of each burst have 1.8 times the threshold, and the mean of its epoch is under it.
-func TestLimitBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing(t *testing.T) {
+func TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing(t *testing.T) {
 	for idleFactor, isExpected := range map[float64]bool{0: true, 0.79: false} {
 		f := newDetectorFleet(t, 0, time.Second, 0)
 		f.idleEdgeCount, f.idleFactor = fleetEdgeCount-1, idleFactor
@@ -68,35 +68,35 @@ func TestLimitBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing(t *testing.T) {
 		f.sendTraffic(33*time.Second, ordinaryFactor)
 		f.sendTraffic(1500*time.Millisecond, ordinaryFactor+1)
 		if f.sendTraffic(17*time.Second, ordinaryFactor); (f.findVictim().Rule != "") != isExpected {
-			t.Errorf("with %g times the threshold on other edges the alert is %+v; if the burst has fired, the documented limit no longer holds", idleFactor, f.findVictim())
+			t.Errorf("with %g times the threshold on other edges the alert is %+v; if the burst has fired, the bug is gone", idleFactor, f.findVictim())
 		}
 	}
 }
 
 // Each edge takes most of the burst to tell its quarter from the noise of the key's ordinary traffic.
-func TestLimitSpreadBurstFiresNothing(t *testing.T) {
+func TestKnownBugSpreadBurstFiresNothing(t *testing.T) {
 	f := newDetectorFleet(t, 0, time.Second, 0)
 	f.sendTraffic(33*time.Second, 0.8)
 	f.sendTraffic(1500*time.Millisecond, 1.6)
 	if f.sendTraffic(17*time.Second, 0.8); f.findVictim().Rule != "" {
-		t.Error("a burst over four edges has fired, so the documented limit no longer holds")
+		t.Error("a burst over four edges has fired, so the bug is gone")
 	}
 }
 
 // The flood is too thin for a rise, and its edge sends no table of that age.
-func TestLimitFloodBeyondTheReachOfAPullFiresNothing(t *testing.T) {
+func TestKnownBugFloodBeyondTheReachOfAPullFiresNothing(t *testing.T) {
 	for delay, isExpected := range map[time.Duration]bool{10 * time.Minute: true, 20 * time.Minute: false} {
 		f := newPullingFleet(t)
 		f.runNewLeader(alert.ShardRevisions{0: 1})
 		f.hasLateSummary, f.now = true, f.now.Add(delay)
 		if f.runNewLeader(alert.ShardRevisions{0: 2}); (len(f.listLateAlerts()) > 0) != isExpected {
-			t.Errorf("after %s the late alerts are %+v; if there is one, the documented limit no longer holds", delay, f.listLateAlerts())
+			t.Errorf("after %s the late alerts are %+v; if there is one, the bug is gone", delay, f.listLateAlerts())
 		}
 	}
 }
 
 // The reports cannot show that the key was under the threshold between the pulses.
-func TestLimitPulsesSatisfyForIfNoWindowProvesTheirGaps(t *testing.T) {
+func TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps(t *testing.T) {
 	for name, test := range map[string]struct{ factor, idleFactor float64 }{
 		"0.9 times the threshold on their edge":  {0.9, 0},
 		"0.5 times the threshold on other edges": {0.01, 0.5},
@@ -104,7 +104,7 @@ func TestLimitPulsesSatisfyForIfNoWindowProvesTheirGaps(t *testing.T) {
 		f := newDetectorFleet(t, 0, time.Second, 30*time.Second)
 		f.idleEdgeCount, f.idleFactor = fleetEdgeCount-1, test.idleFactor
 		if f.sendPulses(test.factor); f.findVictim().Rule == "" {
-			t.Errorf("pulses beside %s fire nothing, so the documented limit no longer holds", name)
+			t.Errorf("pulses beside %s fire nothing, so the bug is gone", name)
 		}
 	}
 }

@@ -222,7 +222,7 @@ func TestLimitRestoreRepeatsAnAlertSinceTheBackup(t *testing.T) {
 }
 
 // This test shows an open bug, and fails once that is fixed.
-func TestLimitFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour(t *testing.T) {
+func TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour(t *testing.T) {
 	heldRule, edgeRule := portRule, portRule
 	heldRule.For, edgeRule.Edge = alert.Duration(10*time.Second), "0"
 	for name, test := range map[string]struct {

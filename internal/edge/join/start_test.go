@@ -65,3 +65,13 @@ func TestRuntimeDirectoryDatesAJoinFromAStartWithAnotherDataDirectory(t *testing
 		t.Errorf("the first start is in epoch %d, expected 100", start.Epoch)
 	}
 }
+
+// This test shows an open bug. Each start of a container has a new RuntimeDirectory by default.
+func TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory(t *testing.T) {
+	client := Client{Directory: filepath.Join(testkit.WriteFile(t, "file", ""), "data"), RuntimeDirectory: t.TempDir()}
+	client.RecordFailedStart(100)
+	client.RuntimeDirectory = t.TempDir()
+	if start := client.FindFirstStart(103); start.Epoch != 103 {
+		t.Errorf("the first start is in epoch %d, expected 103; if it is 100, remove the known issue", start.Epoch)
+	}
+}

@@ -217,8 +217,8 @@ func TestKnownBugAuditMissesLargeBurstWithLateCounters(t *testing.T) {
 	}
 }
 
-// This is a documented limit: on the egress of a bridge or VXLAN, flooded copies explain a lasting difference.
-func TestLimitAuditMissesLastingDifferenceBesideFloodedCopies(t *testing.T) {
+// This test shows an open bug: on the egress of a bridge or VXLAN, flooded copies explain a lasting difference.
+func TestKnownBugAuditMissesLastingDifferenceBesideFloodedCopies(t *testing.T) {
 	link := steadyLink{countsFloodedCopies: true}
 	link.runEpoch(0)
 	for range 20 {
