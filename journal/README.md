@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, every option with its numbers, and what failed. Entries describe the code as it was when they were written. [`bugs/`](bugs/) has one file for each bug. The scripts that those name no longer exist, and [a table](process-tests.md#the-cases) gives their Go tests.
+Each file records one design decision: the problem, every option with its numbers, and what failed. Entries describe the code as it was when they were written. [`bugs/`](bugs/) has one file for each bug, and [Open bugs](open-bugs.md) lists those that remain, with their tests. The scripts that those name no longer exist, and [a table](process-tests.md#the-cases) gives their Go tests.
 
 ## Sampling and summaries
 
@@ -49,9 +49,12 @@ Each file records one design decision: the problem, every option with its number
 - [sFlow](sflow.md)
 - [sFlow: declare what a datagram cannot show](sflow-declarations.md)
 - [NetFlow and IPFIX](netflow.md)
+- [Learning an exporter's numbering](netflow-numberings.md)
+- [The bound of a silent exporter](silent-streams.md)
 - [Customer lookup](customer-lookup.md)
 - [Customers that share an address](customer-ports.md)
 - [Customer maps as patches](customer-map-patches.md)
+- [Late customer maps](late-customer-maps.md)
 
 ## Edges
 
@@ -89,7 +92,6 @@ Each file records one design decision: the problem, every option with its number
 - [Shards](shards.md)
 - [Several shards on the same machines](shared-machines.md)
 - [Moving a region between shards](region-moves.md)
-- [Fences for whatever narrows the roster](edge-fences.md)
 - [A control shard without regions](control-shard.md)
 - [One previous release](one-previous-release.md)
 - [The coordinator's parts, and one schema for calls between coordinators](peer-protocol.md)
@@ -129,6 +131,7 @@ Each file records one design decision: the problem, every option with its number
 - [Storing counts at the precision that they have](history-packed-counts.md)
 - [Compactions of history](history-compactions.md)
 - [History under overload](history-overload.md)
+- [The record of an outage](history-templates.md)
 - [What sample rows cost the coordinators](cost-of-sample-rows.md)
 
 ## Queries
@@ -156,6 +159,8 @@ Each file records one design decision: the problem, every option with its number
 - [Abridged lists of missing edges](abridged-coverage.md)
 - [Batched pulls](batched-pulls.md)
 - [Summaries before queries](query-budget.md)
+- [The memory of reads](read-memory.md)
+- [One resolver of names](name-resolution.md)
 - [Named tokens, a proxy's users and the audit log](named-access.md)
 - [Tokens for one customer](customer-tokens.md)
 
@@ -171,6 +176,7 @@ Each file records one design decision: the problem, every option with its number
 - [Thresholds by key and by group](alert-thresholds.md)
 - [Baselines of alerts](alert-baselines.md)
 - [Announcing filter rules by BGP](alert-announcements.md)
+- [Verifying a filter rule on the traffic that it drops](route-verification.md)
 
 ## Tests, figures and layout
 

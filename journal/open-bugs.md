@@ -1,0 +1,100 @@
+# Open bugs
+
+Each line of the README's [known issues](../README.md#known-issues) has a row here, in the same order. A `TestKnownBug` test asserts the faulty behavior, so it fails once the bug is gone. A test with another name asserts that behavior among others. Scenarios are in `test/scenarios/testdata`, and run in `TestScenarios`. "None" means that CI does not show the bug. The classes are model-labelled.
+
+## Lost data
+
+| ID | Bug | Test | What was tried |
+| --- | --- | --- | --- |
+| K6 | A busy edge retains only 2 to 7 hours of acknowledged counts, so a restore of an older backup lacks the rest. | `TestKnownBugBusyEdgeRetainsLessThanADay` | Not built. A day takes 0.9 to 2.9 GB, and a coarser second copy would conflict with the original. |
+| leads-3 | An edge that has never received a customer map has no counts by customer for that time. | `TestKnownBugEdgeWithoutAnyMapLosesItsCountsByCustomer` | Not built. [It must spool the samples](bugs/r5-K4-J9-leads-3-open.md). |
+| K7, the rest | An edge that gets a new customer map late has only bounds for the customers that it changed. | Scenario `late-map-costs-only-the-changed-customers`; `TestRowsOfAnUnchangedCustomerOutlastALateMap` | [The other customers' counts now survive](late-customer-maps.md). |
+| K4 | After a restore, a host whose join token is no longer usable cannot deliver its counts. | `TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused` | One fix was reverted. [A receipt is designed](bugs/r5-K4-J9-leads-3-open.md), and not built. |
+| J9 | After a restore that loses two recoveries, a host that is down during the confirmation loses its earlier counts. | Scenario `known-bug-host-with-an-id-above-the-reservation-loses-its-spool` | As K4. |
+| K5, J21 | Edges do not find a cluster of one shard that is recovered at new addresses, and drop their counts after a day. | Scenario `limit-edges-lose-the-only-shard-at-new-addresses` | [Other shards tell the edges](bugs/edges-lose-a-shard-at-new-addresses.md), but a lone shard has none. |
+| K10 | The counts of a NetFlow edge in the wrong kind of layer are dropped. | `TestKnownBugCountsOfAnEdgeInTheWrongLayerAreDropped` | Not built. The corrected enrollment has another edge ID, so the protocol must change. |
+| K11 | An edge that is lost for good lacks the sample rows of its last 80 seconds. | Scenario `limit-lost-edge-lacks-its-last-rows` | Only that edge has the unsent rows. |
+| J8 | A restore can lose the last sample rows of a host that has left. | Scenario `limit-restore-loses-hinted-rows` | No fix was tried: no other copy exists. |
+| limits-9 | An edge loses the totals of its interfaces if two of their names have the same hash. | `TestKnownBugNamesWithOneHashCostAnEdgeItsInterfaces` | No fix was tried. It changes the summary's format. |
+| core-2, the rest | The totals of interfaces are dropped under a very small `summary_bytes`, and in a nearly full spool. | `TestInterfacesOutrankTablesWithinTheByteLimit`; `TestExactTotalsOutlastTablesButDisplaceNoEpoch` | [They now outrank the tables](bugs/r5-core-2-byte-limit-drops-interfaces.md). |
+| K18, the rest | History loses an edge's totals by region for the minute or hour in which it changed its region. | `TestTotalsFollowAnEdgeFromRegionToRegion` | [The other periods are now divided](bugs/r5-K18-totals-across-regions.md). |
+| D39, the rest | A shard that learns late of an edge's change of region loses both regions' history for that period. | `TestLateMoveLeavesOutBothRegionsAndNotTheFleet` | No fix was tried. A stored table cannot be divided. |
+| D38, the rest | One coordinator's small `history_bytes` coarsens new history on its whole shard. | `TestBudgetOfOneMemberEvictsNothing` | [It no longer deletes any](bugs/r5-D38-one-member-evicts-history.md). The coarsening keeps that member alive. |
+| K43, the rest | A shard that lacks the CPU or the disk for history for over a day loses the counts that waited. | `TestBacklogIsDeferredOnlyBeyondTheSpareBytes` shows the deferral. None shows the loss. | [The deferral](bugs/r5-leads-8-full-disk.md) replaced a full disk and an exit. |
+| D51 | `contract set` of version 0.4 drops the contract's newer keys. | None | No fix was tried. |
+
+## Wrong answers
+
+| ID | Bug | Test | What was tried |
+| --- | --- | --- | --- |
+| inputs-19, the rest | Live capture can miss a burst that XDP drops, if the driver refreshes its counters slowly. | `TestKnownBugAuditMissesLargeBurstWithLateCounters` | [Fixed for prompt counters](bugs/r5-inputs-19-burst-below-the-margin.md). With late ones, that allowance makes every bound useless. |
+| J27, D28 | Live capture of a bond, a bridge or a VXLAN device can miss some packets without a mark. | `TestKnownBugAllowanceForControlFramesHidesUnseenPackets`; `TestKnownBugAuditMissesLastingDifferenceBesideFloodedCopies` | No fix was tried. The eBPF program would have to count those frames. |
+| inputs-15, the rest | A crash of an sFlow or NetFlow edge can hide a lost datagram. | `TestKnownBugCrashHidesALossInTheLastSecondOfAnEpoch` | Built and undone: every crash then marked a healthy epoch. |
+| D3, the rest | A NetFlow loss or change of rate that shows over an hour later leaves earlier epochs unmarked. | `TestKnownBugRateThatIsAnnouncedAfterAnHourLeavesEarlierEpochsComplete` | [Evidence now survives restarts](bugs/r5-inputs-1-2-13-15-18-discontinuities.md). No longer reach was tried. |
+| reports-11, the rest | A NetFlow byte counter that wraps to a plausible value is counted short. | `TestKnownBugPlausibleWrapOfAByteCounterIsComplete` | [An evident wrap now degrades the epoch](bugs/r5-reports-3-4-9-11-14-records.md). |
+| inputs-17, the rest | The upper bound for an exporter that has just gone silent assumes its usual load. | `TestKnownBugSilentAgentHasItsUsualLoadUntilItIsDead` | [Going missing at once](silent-streams.md) drops the counts of every edge with an idle link. |
+| operator-2, the rest | After a restore, an edge that is down has the labels of the backup. | `TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown` | [Running edges now declare them again](bugs/r5-operator-2-record-8-labels-after-a-restore.md). |
+| D5 | A recovery with too low a `--shards` gives complete answers without the omitted shard. | Scenario `shard-left-out-by-a-false-count-becomes-a-copy` | No fix was tried. Edges could report the shards that they know. |
+| D15 | A container without `--runtime-directory` can forget its failed first starts, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | No fix was tried. |
+| J11 | A very slow `fleet update --since` can leave a cut-off shard's answers complete without the edge. | None | Found [by reading](bugs/testledger-2-6-corrections-of-dates.md). No fix was tried. |
+| J1, the rest | A damaged data directory can deliver its counts to another cluster. | `TestKnownBugSpoolWithoutOwnerAndConfigurationCountsInAnotherCluster` | [Fixed while either file remains](bugs/r5-core-9-spool-without-an-owner.md). |
+| K58 | `restore` accepts another cluster's backup of version 0.3. | `TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention` | The file lacks that information. |
+| K53 | If most clocks of a shard were ahead, counts stay in future epochs, and changes wait for those. | Scenarios `future-summary-stays-on-its-shard` and `limit-future-summary-postpones-a-removal` | [They no longer block a move](bugs/future-summary-blocks-moves.md). Withdrawing them could delete acknowledged data. |
+
+## Wrong or missed alerts
+
+| ID | Bug | Test | What was tried |
+| --- | --- | --- | --- |
+| talerts-3, the rest | A filter rule that drops a little real traffic can pass its verification by chance. | None | [Repeated draws no longer pass](bugs/r5-talerts-3-repeated-verification.md). Requiring the bound at once refuses every idle victim. |
+| talerts-2 | No Flowspec route is added while any edge of the layer is missing. | `TestKnownBugMissingIdleEdgeWithholdsEveryRoute` | No fix was tried. It is the cost of [the verification](route-verification.md), and 069217c1 announced. |
+| alerts-22, K32 | An unrelated missing edge can keep an alert firing. | `TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage` | [A cap by the edge's load](bugs/r5-alerts-3-dead-edge-clears-alert.md) clears it only for smaller edges. |
+| K33 | An alert clears if its flood moves to a missing edge. | `TestExpectedFailureAlertClearsWhileItsFloodIsOnAMissingEdge` | [The summaries equal those of a flood that has ended](bugs/K33-flood-on-missing-edge.md). |
+| D45 | A `window` rule can miss a short burst that is spread over edges, and pulses can satisfy its `for`. | `TestKnownBugSpreadBurstFiresNothing`; `TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing`; `TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps` | [Constant reports](bugs/K35-pulses-satisfy-for.md) found the bursts, and displaced other alerts. |
+| D46 | A flood whose counts arrive over 15 minutes late can give an error in place of an alert. | `TestKnownBugFloodBeyondTheReachOfAPullFiresNothing`; `TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour` | [Longer retention](bugs/alerts-15-late-epochs-skipped.md) was rejected by calculation. Evaluating sample rows was not tried. |
+| D44, alerts-23 | After a restore, a flood can fire the rules of its edge's former region. | `TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup` | No fix was tried. It needs a backdated update, and late alerts held until the confirmation. |
+| D43 | After a restore has lost a customer map, the flood of a customer that only it had can fire no alert. | `TestKnownBugFloodUnderALostMapFiresForNoCustomerOrTheWrongOne` | [Such reports are ignored](bugs/testmerge-4-alert-names-wrong-customer.md). The test's wrong customer needs a renumbering, which nothing does any more. |
+| K29 | A key whose edges were down for long has a baseline of 0, and fires on its return. | `TestKnownBugOutageOfEveryWindowGivesABaselineOfZero` | [Fixed for a cluster's first ten minutes](bugs/r5-alerts-11-baseline-coverage.md). History does not know a key's edges. |
+| D48, J29 | A signature can call a flood of full-size TCP segments ordinary, and a filter rule can miss part of a flood. | `TestLimitFloodOfFullSegmentsOnAWrappedRangeHasNoRule`, `TestLimitRuleThatNeedsALengthMissesMergedSegments` and their neighbors | [A second draw for each alert](bugs/testfilters-1-2-3-port-test.md) was rejected. |
+
+## Hangs
+
+| ID | Bug | Test | What was tried |
+| --- | --- | --- | --- |
+| K31 | Shards that are 500 ms or more apart take each other for unreachable. | `TestKnownBugShardBeyondThePollTimeoutFallsBackForGood` | Not changed: [that timeout](bugs/r5-K31-distant-shard.md) also bounds clock readings and failovers. |
+| K30, alerts-20 | A suspended announcer withdraws no Flowspec route. | None | [A route has no lifetime](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md). The hung disk is fixed. |
+| reports-5 | Routes stay if a reload of ExaBGP removes the announcer. | None | [ExaBGP closes the pipe first](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md), so no command can arrive. |
+| K3, the rest | A host cannot join for the first time while its disk hangs. | `TestKnownBugFirstJoinWaitsForADiskThatHangs` | [Other starts and stops are fixed](bugs/r5-core-11-edge-waits-for-a-hung-disk.md). Without a stored request, a restart would enroll the host twice. |
+| K52, limits-11 | The copy to a returning coordinator never finishes while elections recur. | None | No fix was tried. [Keeping the staged ranges](returning-member.md) is proposed. |
+| K55 | A recovered coordinator that restarts before the others have joined waits for them. | Scenario `limit-restarted-copy-waits-for-its-members` | The proposed fix was rejected: a rolled-back disk would lead alone. |
+| K51 | A slow leader that uses a whole core keeps the lead. | `TestOnePauseOrOwnLoadMakesNoMemberSlow` asserts the cause. | [Only a leader that gets little run time hands over](slow-leader.md). |
+| J31, D50 | Very slow links between coordinators prevent a customer map's upload, or an election. | `TestLimitRoundTripOfEightSecondsPreventsALastingLeader` shows the election. None shows the upload. | [Longer election timeouts](bugs/K39-elections-on-slow-links.md) failed. Smaller chunks were not tried. |
+|  | History stops if about 180,000 edges with long names are missing on one shard. | `TestKnownBugIdleRegionsOfTwiceThatShardExceedACommand` | [Other large commands are split](bugs/r5-limits-4-history-commands.md). |
+|  | A new shard cannot copy a catalog of over 512 MiB. | `TestKnownBugPageOfChangesHasAWholeSnapshot` | Found by reading. [Stored snapshots are split](bugs/r5-limits-5-large-changes.md), but the message is not. |
+
+## Security
+
+| ID | Bug | Test | What was tried |
+| --- | --- | --- | --- |
+| access-10, J24 | After a restore, a removed edge can enroll with an expired join token. | `TestKnownBugFormerEdgePassesAnExpiryWithoutALostJoin` | No fix was tried. It needs the receipt of K4. |
+| D12 | A restore can undo the revocation of a token or a credential. | `TestKnownBugRepeatedJoinEnrollsARotatedToken` | [No fix was tried](bugs/testrejoin-7-repeated-join-revives-rotated-token.md). |
+| D17, J25 | Backups are not encrypted, and hold secrets. | None | No fix was tried. |
+| access-13, the rest | A customer's token reads the next customer of the same name, once an operator confirms that map. | `TestMapThatDropsOrReusesTheNameOfATokenNeedsConfirmation` shows that the map is accepted. None shows the read. | [It now needs the confirmation](bugs/r5-access-5-13-15-tokens-and-audit.md). Revoking would make a mistaken map irreversible. |
+| D19, the rest | The bounds that a customer's token reads can reveal other customers' total traffic. | `TestKnownBugLateMapAddsOtherTrafficToTheBoundOfASharedAddress` | No fix was tried. |
+| K56 | On macOS or NFS, a killed command can leave a hidden file with data or tokens. | None | Fixed only for local disks on Linux. |
+| access-15, the rest | A backup can be absent from the audit log. | `TestKnownBugRestartLosesThePendingAuditEntryOfABackup` | [Fixed without a restart](bugs/r5-access-5-13-15-tokens-and-audit.md). The rest needs a replicated command. |
+
+## Limits that are not listed
+
+These `TestLimit` tests were known-bug tests in 94e35a2e, and show a wrong answer or a security hole. They are in the manual's limits, since the linked entry argues that no fix is possible.
+
+| ID | Limit | Test | Why |
+| --- | --- | --- | --- |
+| D11 | A cut-off shard accepts a revoked credential. | `TestLimitCutOffShardAcceptsARevokedCredential` | [It cannot tell a revocation from none](bugs/testledger-4-5-cut-off-shard-catalog.md). |
+| D13 | A join token's holder reads the customer map. | `TestLimitJoinTokenHolderReadsTheCustomerMap` | [Every edge needs the map](bugs/K9-revoked-token.md). |
+| D14 | A host that has reached no coordinator is in no answer. | `TestLimitHostThatHasReachedNoCoordinatorIsInNoAnswer` | [Nothing knows of it](unknown-hosts.md). |
+| D23 | Dates are wrong if every clock of a shard is. | `TestLimitEnrollmentIsLateIfEveryClockIsAhead`, `TestLimitRemovalIsEarlyIfEveryClockIsBehind` | [Nothing shows it](bugs/K12-wrong-coordinator-clocks.md). |
+| D29 | Some drivers hide the drops of a brief XDP program. | `TestLimitDriverHidesDropsOfBriefOrBypassingProgram` | [The drop leaves no trace](bugs/K17-driver-xdp-drops.md). |
+| D30 | Some tunnels get wrong keys. | `TestLimitTunnelKeysDependOnStateOutsideThePacket` | [The packet lacks them](bugs/K22-wrong-keys.md). |
+| D31 | An sFlow epoch is complete until its loss is revealed. | `TestLimitLossIsRevealedAfterItsEpoch` | [A given answer cannot be corrected](bugs/K19-sflow-late-evidence.md). Later ones now have `late_evidence`. |
+| D32 | A dead exporter is forgotten once both copies of the list are lost. | `TestLimitShardWithoutCopyForgetsDeadExporter` | [No copy remains](bugs/testcore-7-sflow-roster-file.md). |
+| D47 | A restore repeats alerts. | `TestLimitRestoreRepeatsAnAlertSinceTheBackup` | [The restored state does not show what was sent](bugs/testlate-3-minute-scan.md). |
