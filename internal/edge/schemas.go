@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/customer"
+	"github.com/rivermark/sketchmon/internal/edge/uplink"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
@@ -182,9 +182,9 @@ func (s *schemaStore) run(ctx context.Context, link schemaLink, credentialAddres
 		addresses := configuration.GetCoordinatorAddresses()
 		if !isFromLeader {
 			addresses = slices.Concat(addresses, credentialAddresses)
-		} else if !slices.ContainsFunc(addresses, isLoopback) {
+		} else if !slices.ContainsFunc(addresses, uplink.IsLoopback) {
 			// An advertised address is for other hosts, and a coordinator's own may not reach it, as behind a NAT.
-			addresses = slices.Concat(addresses, slices.DeleteFunc(slices.Clone(credentialAddresses), func(address string) bool { return !isLoopback(address) }))
+			addresses = slices.Concat(addresses, slices.DeleteFunc(slices.Clone(credentialAddresses), func(address string) bool { return !uplink.IsLoopback(address) }))
 		}
 		if !slices.Equal(addresses, previousAddresses) {
 			wait.Sleep(ctx, addressChanges.Reserve().Delay())
@@ -293,9 +293,4 @@ func (s *schemaStore) listAddresses() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.configuration.GetCoordinatorAddresses()
-}
-
-func isLoopback(address string) bool {
-	parsed, err := netip.ParseAddrPort(address)
-	return err == nil && parsed.Addr().IsLoopback()
 }

@@ -140,5 +140,6 @@ func TestUpCountsAgainAfterARestore(t *testing.T) {
 			}
 		}
 	}()
-	startUp(t, "--interface", "in-restore", "--directory", directory)
+	// The host gets a new credential and has no verified clock, and cannot reach the advertised address.
+	startUp(t, "--interface", "in-restore", "--directory", directory, "--advertise", "203.0.113.10")
 }

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,11 +35,29 @@ const (
 	ClockWrong
 )
 
+// IsLoopback reports whether address is a loopback IP address with a port.
+func IsLoopback(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().IsLoopback()
+}
+
+// countCoordinators returns the least number of coordinators that the links can lead to. A loopback address
+// beside advertised ones is a second address of one of those. u.mutex must be held.
+func (u *Uplink) countCoordinators() int {
+	loopbackCount := 0
+	for _, l := range u.links {
+		if IsLoopback(l.address) {
+			loopbackCount++
+		}
+	}
+	return max(loopbackCount, len(u.links)-loopbackCount)
+}
+
 // ReadClocks returns the current readings.
 func (u *Uplink) ReadClocks() Clocks {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	clocks := Clocks{minOffsetCount: min(2, len(u.links))}
+	clocks := Clocks{minOffsetCount: min(2, u.countCoordinators())}
 	for _, l := range u.links {
 		if !l.clock.receivedAt.IsZero() {
 			clocks.readings = append(clocks.readings, l.clock)

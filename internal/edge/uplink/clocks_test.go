@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,6 +58,24 @@ func TestOnlyALeaderOrAMajorityOfReadingsConfirmsAClock(t *testing.T) {
 		}
 		if actual := u.ReadClocks().Judge(time.Now()); actual != test.expected {
 			t.Errorf("%s: the state is %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestLoopbackAddressBesideAnAdvertisedOneIsNoSecondCoordinator(t *testing.T) {
+	for otherAddresses, expected := range map[string]ClockState{
+		"203.0.113.10:7701":                   ClockRight,
+		"203.0.113.10:7701 203.0.113.11:7701": ClockPlausible,
+		"127.0.0.1:7704":                      ClockPlausible,
+	} {
+		local := &link{address: "127.0.0.1:7701"}
+		local.clock = clockReading{coordinatorTime: time.Now(), receivedAt: time.Now(), isUncorroborated: true}
+		u := Uplink{links: []*link{local}}
+		for address := range strings.FieldsSeq(otherAddresses) {
+			u.links = append(u.links, &link{address: address})
+		}
+		if actual := u.ReadClocks().Judge(time.Now()); actual != expected {
+			t.Errorf("while %s is unreachable, the state is %d, expected %d", otherAddresses, actual, expected)
 		}
 	}
 }

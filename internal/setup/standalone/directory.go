@@ -19,6 +19,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
+	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/provision"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -141,7 +142,7 @@ func (d directory) waitUntilActive(ctx context.Context, admin *client.Client, ou
 }
 
 // prepareEdge enrolls this host unless it has its configuration. The operator may since have changed its region.
-func (d directory) prepareEdge(ctx context.Context, admin *client.Client, output io.Writer) error {
+func (d directory) prepareEdge(ctx context.Context, admin *client.Client, ingest coordinator.Listener, output io.Writer) error {
 	path := d.formatEdgeConfigPath()
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -158,13 +159,27 @@ func (d directory) prepareEdge(ctx context.Context, admin *client.Client, output
 		return err
 	}
 	// A restored cluster has this host, whose credential was lost with its disk.
-	if credentials := filepath.Join(filepath.Dir(path), "credentials"); slices.ContainsFunc(roster, func(edge traffic.Edge) bool { return edge.Name == name }) {
+	credentials := filepath.Join(filepath.Dir(path), "credentials")
+	if slices.ContainsFunc(roster, func(edge traffic.Edge) bool { return edge.Name == name }) {
 		_, err = admin.RotateCredentials(ctx, []string{name}, credentials)
 	} else {
 		_, err = admin.Enroll(ctx, []api.NewEdge{{Name: name, Region: localName}}, credentials)
+	}
+	if err == nil {
+		err = storeLoopbackAddress(client.CredentialPath(credentials, name), ingest)
 	}
 	if err != nil {
 		return err
 	}
 	return configfile.Save(path, map[string]string{"credential_file": client.CredentialPath("credentials", name), "data_directory": "data"})
+}
+
+// storeLoopbackAddress puts loopback in the credential at path, if ingest listens on every address. This host may not reach the advertised one.
+func storeLoopbackAddress(path string, ingest coordinator.Listener) error {
+	issued, err := credential.Load(path)
+	if err != nil || !strings.HasPrefix(ingest.Listen, ":") {
+		return err
+	}
+	issued.Coordinators = []string{"127.0.0.1" + ingest.Listen}
+	return issued.Save(path)
 }

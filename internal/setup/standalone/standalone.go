@@ -79,7 +79,7 @@ func runEdge(ctx context.Context, files directory, config coordinator.Config, op
 	if err != nil {
 		return err
 	}
-	if err := files.prepareEdge(ctx, admin, options.Output); err != nil {
+	if err := files.prepareEdge(ctx, admin, config.Ingest, options.Output); err != nil {
 		return fmt.Errorf("enroll this host: %w", err)
 	}
 	edge := exec.CommandContext(ctx, options.Executable, append([]string{"edge", "--config", files.formatEdgeConfigPath()}, options.EdgeArguments...)...)
