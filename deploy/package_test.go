@@ -102,6 +102,7 @@ func TestOnlyPurgeDeletesCredentials(t *testing.T) {
 	secretPaths := []string{
 		"etc/sketchmon/credential.yaml", "etc/sketchmon/join-token.yaml", "etc/sketchmon/client.yaml", "var/lib/sketchmon/edge/credential.yaml",
 		"var/lib/sketchmon/coordinator/coordinator.key", "var/lib/sketchmon/coordinator/admin.token",
+		"var/lib/sketchmon/edge/previous-cluster/credential.yaml", "var/lib/sketchmon/edge/previous-cluster/retired-1.yaml",
 		regexp.MustCompile(`LoadCredential=[^:]+:/(\S+)`).FindStringSubmatch(readText(t, "systemd/sketchmon-relay.service"))[1],
 	}
 	for _, name := range []string{"authority.key", "admin.token", "client.yaml", "client-read.yaml", "local/coordinator.key", "local/read.token", "../edge/credentials/host.yaml"} {

@@ -32,6 +32,9 @@ func Create(path string, mode fs.FileMode) (*File, error) {
 func CreateOutput(path string, mode fs.FileMode) (*File, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s is not a regular file", path)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		// Readlink also reads a link that the kernel refuses to follow, such as another user's in /tmp under fs.protected_symlinks.
+		return nil, err
 	}
 	const maxLinkCount = 40
 	for range maxLinkCount {

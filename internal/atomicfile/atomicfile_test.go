@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 )
 
@@ -98,5 +99,21 @@ func TestOutputReplacesTheTargetOfALinkAndNoDevice(t *testing.T) {
 	if file, err := CreateOutput(os.DevNull, 0o600); err == nil {
 		file.Discard()
 		t.Errorf("%s would be replaced", os.DevNull)
+	}
+}
+
+// The kernel's limit counts the links among a path's directories too, so it refuses this path as it does a protected link.
+func TestOutputFollowsNoLinkThatTheKernelRefuses(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, os.Symlink(".", filepath.Join(directory, "self")))
+	path := filepath.Join(directory, "target")
+	for index := range 30 {
+		link := filepath.Join(directory, "self", "link"+strconv.Itoa(index))
+		requireNoError(t, os.Symlink(path, link))
+		path = link
+	}
+	if file, err := CreateOutput(path, 0o600); err == nil {
+		file.Discard()
+		t.Errorf("%s would be replaced through links that the kernel does not follow", file.Path())
 	}
 }

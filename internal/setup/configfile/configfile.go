@@ -49,6 +49,7 @@ var loadErrorPhrases = []struct {
 }{
 	{regexp.MustCompile(`^yaml: construct errors: `), ""},
 	{regexp.MustCompile(`<unknown position>: yaml: no documents in stream`), "the file is empty"},
+	{regexp.MustCompile(`field ([^\s:=]+)[ =][^;]+? not found in type [^;]+`), `the key "$1" needs a colon and a space before its value`},
 	{regexp.MustCompile(`field ([^\s:]+):\S+ not found in type [^;]+`), `the key "$1" needs a space after its colon`},
 	{regexp.MustCompile(`field (\S+) not found in type [^;]+`), `unknown key "$1"`},
 	{regexp.MustCompile(`unknown anchor .* referenced`), "a value starts with *, which YAML reads as an alias of an unknown anchor; put text in double quotes"},

@@ -79,7 +79,7 @@ func TestErrorQuotesNoSecret(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file.yaml")
 	for _, format := range []string{
 		"token: %s #1", "urls:\n- http://a:%s@b #1", "token: *%s", "token: !%s", "token: !%s a", "token: &%s", "%s", "token:%s", "{token:%s}", "urls: %s", "token: [%s]",
-		"token: {%s}", "token: \"%s", "token: @%s", "inner: %s", "inner: !a %s", "token: !!int %s",
+		"token: {%s}", "token: \"%s", "token: @%s", "inner: %s", "inner: !a %s", "token: !!int %s", "{token %s}", "{token=%s}",
 	} {
 		var target struct {
 			Token string
