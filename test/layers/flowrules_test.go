@@ -1,6 +1,8 @@
 package layers
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -141,5 +144,57 @@ func TestRuleWithBelowOmitsTheTimeBeforeARegionOfFlows(t *testing.T) {
 		f.setWirePackets(func(traffic.Epoch) uint64 { return 1000 })
 		time.Sleep(3 * time.Minute)
 		f.expectResolutions("")
+	})
+}
+
+// startIdleRouter starts an edge of flows that has none.
+func (f *flowFleet) startIdleRouter(name string) {
+	f.startRouter(name, api.NewEdge{Region: "fra-core", Layer: flows}, flowDelay)
+	host := f.hosts[name]
+	host.Stop()
+	host.ListFlows = func(traffic.Epoch, traffic.Direction) []testcluster.Flow { return nil }
+	host.Start()
+}
+
+func TestAlertOfFlowsIsHeldOnlyByTheEdgeOfItsFlood(t *testing.T) {
+	for stopped, expected := range map[string]alert.Resolution{"router": "", "idle": alert.Cleared} {
+		t.Run(stopped, func(t *testing.T) {
+			runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+				f.startIdleRouter("idle")
+				f.setFlowRule("", alert.Thresholds{Above: 400})
+				time.Sleep(4 * time.Minute)
+				f.hosts[stopped].Stop()
+				time.Sleep(3 * time.Minute)
+				f.setWirePackets(func(traffic.Epoch) uint64 { return 0 })
+				time.Sleep(3 * time.Minute)
+				f.expectResolutions(expected)
+			})
+		})
+	}
+}
+
+func TestRuleOfFlowsCountsOnlyItsEdge(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		f.startIdleRouter("idle")
+		var config alert.Config
+		for _, edge := range []string{"idle", "router"} {
+			rule := alert.Rule{Layer: flows, Edge: edge, Dimension: traffic.DstPort, Unit: alert.PacketsPerSecond, For: alert.Duration(2 * time.Minute)}
+			above, below := rule, rule
+			above.Name, above.Above = "above_"+edge, 600
+			below.Name, below.Key, below.Below = "below_"+edge, "443", 600
+			config.Rules = append(config.Rules, above, below)
+		}
+		_, err := f.Admin().SetAlerts(t.Context(), config)
+		testkit.RequireNoError(t, err)
+		time.Sleep(4 * time.Minute)
+		state, err := f.Admin().Alerts(t.Context())
+		testkit.RequireNoError(t, err)
+		rates := map[string]float64{}
+		for _, fired := range state.Alerts {
+			rates[fired.Rule] = math.Round(fired.Estimate)
+		}
+		if expected := map[string]float64{"above_router": 1000, "below_idle": 0}; !maps.Equal(rates, expected) {
+			t.Errorf("the rates of the alerts are %v, expected %v", rates, expected)
+		}
 	})
 }

@@ -55,15 +55,20 @@ func (q ruleQuerier) queryFlowMean(ctx context.Context, request query.Request, d
 		return nil, err
 	}
 	first := last.Epoch + 1 - traffic.Epoch(q.rule.countMeanEpochs(delay))
-	request.Epoch, request.Start, request.End = nil, first.Start(), last.End
-	sums, err := q.pushed.Query(ctx, request)
+	var sums *query.Answer
+	if request.Edge != "" {
+		sums, err = q.sumEdgeEpochs(ctx, request, first, last.Epoch)
+	} else {
+		request.Epoch, request.Start, request.End = nil, first.Start(), last.End
+		sums, err = q.pushed.Query(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
 	// The time before the scope or the key counts as no traffic, so that it fires no rule, and as partial, so that it fires none with Below either.
 	start := sums.Start
-	if request.Start.Before(start) {
-		start = request.Start
+	if first.Start().Before(start) {
+		start = first.Start()
 	}
 	means := computeMeans(sums, last.Epoch, sums.End.Sub(start))
 	if means.Revision = last.Revision; !start.Equal(sums.Start) || q.rule.IsBelow() && !q.hasSubjectSince(first, sums) {
