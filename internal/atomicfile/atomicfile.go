@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // File is the next content of a path. It is open for reading and writing.
@@ -45,6 +46,9 @@ func CreateOutput(path string, mode fs.FileMode) (*File, error) {
 		directory, err := filepath.EvalSymlinks(filepath.Dir(path))
 		if err != nil {
 			return nil, err
+		}
+		if strings.HasPrefix(directory, "/proc/") { // /dev/stdout leads there, and its file may be open for appending.
+			return nil, fmt.Errorf("%s is a file descriptor, whose file cannot be replaced", path)
 		}
 		// Unlike EvalSymlinks, this also follows a link to a file that does not exist yet.
 		if path = target; !filepath.IsAbs(target) {

@@ -117,3 +117,13 @@ func TestOutputFollowsNoLinkThatTheKernelRefuses(t *testing.T) {
 		t.Errorf("%s would be replaced through links that the kernel does not follow", file.Path())
 	}
 }
+
+func TestOutputReplacesNoFileBehindADescriptor(t *testing.T) {
+	opened, err := os.Create(filepath.Join(t.TempDir(), "target"))
+	requireNoError(t, err)
+	defer opened.Close()
+	if file, err := CreateOutput("/dev/fd/"+strconv.Itoa(int(opened.Fd())), 0o600); err == nil {
+		file.Discard()
+		t.Errorf("%s would be replaced", file.Path())
+	}
+}

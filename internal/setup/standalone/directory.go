@@ -76,7 +76,13 @@ func (d directory) prepareCoordinator(port int, advertisedHost string) (config c
 			return config, err
 		}
 	}
-	return coordinator.LoadConfig(path)
+	if config, err = coordinator.LoadConfig(path); err != nil {
+		return config, err
+	}
+	if _, err := os.Stat(config.KeyFile); errors.Is(err, fs.ErrNotExist) {
+		return config, fmt.Errorf("%w, as after a purge of the package; move %s away to start without its data, or replace the certificate authority to keep that", err, d)
+	}
+	return config, nil
 }
 
 // newAdminClient reaches the coordinator as its configuration says, which may have changed since the client file was written.
