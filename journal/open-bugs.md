@@ -77,9 +77,10 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | --- | --- | --- | --- |
 | access-10, J24 | After a restore, a removed edge can enroll with an expired join token. | `TestKnownBugFormerEdgePassesAnExpiryWithoutALostJoin` | No fix was tried. It needs the receipt of K4. |
 | D12 | A restore can undo the revocation of a token or a credential. | `TestKnownBugRepeatedJoinEnrollsARotatedToken` | [No fix was tried](bugs/testrejoin-7-repeated-join-revives-rotated-token.md). |
-| D17, J25 | Backups are not encrypted, and hold secrets. | None | No fix was tried. |
+| D17, J25 | Backups are not encrypted, and hold secrets. | `TestKnownBugBackupHasThePasswordOfAnAlertmanager` | No fix was tried. |
 | access-13, the rest | A customer's token reads the next customer of the same name, once an operator confirms that map. | `TestMapThatDropsOrReusesTheNameOfATokenNeedsConfirmation` shows that the map is accepted. None shows the read. | [It now needs the confirmation](bugs/r5-access-5-13-15-tokens-and-audit.md). Revoking would make a mistaken map irreversible. |
-| D19, the rest | The bounds that a customer's token reads can reveal other customers' total traffic. | `TestKnownBugLateMapAddsOtherTrafficToTheBoundOfASharedAddress` | No fix was tried. |
+| D19, tstate-3 | The bounds that a customer's token reads can reveal other customers' total traffic. | `TestKnownBugLateMapAddsOtherTrafficToTheBoundOfASharedAddress` | No fix was tried. A changed customer needs that bound, and an unchanged one a second field in history. |
+|  | An error about a YAML file quotes a secret that is written as a key. | None | It cannot be told from a misspelled key. |
 | K56 | On macOS or NFS, a killed command can leave a hidden file with data or tokens. | None | Fixed only for local disks on Linux. |
 | access-15, the rest | A backup can be absent from the audit log. | `TestKnownBugRestartLosesThePendingAuditEntryOfABackup` | [Fixed without a restart](bugs/r5-access-5-13-15-tokens-and-audit.md). The rest needs a replicated command. |
 
