@@ -138,3 +138,28 @@ func TestSiteReturnsToItsRelayAfterAnOutageWithoutHandshakes(t *testing.T) {
 		s.expectRelayedRows(t, first)
 	})
 }
+
+// Each direct dial takes a second, as when its first SYN is lost.
+func TestSlowDialDoesNotWaitForAStoppedRelay(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		s := newMeteredSite(t)
+		for _, host := range s.hosts {
+			dial := host.Config.Dial
+			host.Config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				if !strings.HasSuffix(address, ":7703") {
+					time.Sleep(time.Second)
+				}
+				return dial(ctx, address)
+			}
+		}
+		s.start()
+		epoch := traffic.EpochAt(time.Now()) + 1
+		time.Sleep(time.Until(epoch.End().Add(-500 * time.Millisecond)))
+		s.relay.Stop()
+		time.Sleep(time.Until(epoch.End().Add(3 * time.Second)))
+		if s.directBytes.Load() == 0 {
+			t.Error("no edge has connected directly 3 s after the boundary")
+		}
+	})
+}

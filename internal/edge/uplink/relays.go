@@ -63,6 +63,8 @@ type relayState struct {
 type linkRoute struct {
 	// skippedUntil is as in relayState, for this link.
 	skippedUntil map[string]time.Time
+	// hasRefused is set for each relay whose last failure was that it closed the channel, and which therefore runs.
+	hasRefused map[string]bool
 	// isUnreachable is set if the last direct dial has timed out.
 	isUnreachable bool
 	// At most one of these is set. It is open, and replaces the stream that is ending.
@@ -205,7 +207,7 @@ func (u *Uplink) waitForRelay(l *link) (isOpen bool) {
 	for deadline := time.Now().Add(relayRecoveryTimeout); time.Now().Before(deadline); {
 		u.mutex.Lock()
 		clear(l.route.skippedUntil)
-		hasRelay := len(u.listPreferredRelays(l)) > 0
+		hasRelay := slices.ContainsFunc(u.listPreferredRelays(l), func(relay *ingestpb.RelayEndpoint) bool { return l.route.hasRefused[relay.GetAddress()] })
 		u.mutex.Unlock()
 		if !hasRelay || !wait.Sleep(l.ctx, addJitter(retryDelay)) {
 			return false
@@ -227,6 +229,10 @@ func (u *Uplink) recordRelayFailure(l *link, address string, err error) {
 	})
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if l.route.hasRefused == nil {
+		l.route.hasRefused = map[string]bool{}
+	}
+	l.route.hasRefused[address] = errors.Is(err, errChannelClosed)
 	skippedUntil, backoff := &u.relays.skippedUntil, faultyBackoff
 	switch {
 	case errors.Is(err, errRelaySilent):

@@ -38,7 +38,10 @@ const (
 	relayWriteTimeout, relayWriteBytes = 1500 * time.Millisecond, 2 << 20
 )
 
-var errRelaySilent = errors.New("the relay does not answer")
+var (
+	errRelaySilent   = errors.New("the relay does not answer")
+	errChannelClosed = errors.New("the relay has closed the channel")
+)
 
 // relayStream stands for a call of Report and its connection. It implements grpc.ClientConnInterface for unary calls.
 type relayStream struct {
@@ -167,7 +170,7 @@ func (s *relayStream) readFrame() (*ingestpb.RelayFrame, error) {
 		s.hasReceived.Store(true)
 		if closed, isClosed := frame.GetContent().(*ingestpb.RelayFrame_CloseReason); isClosed {
 			// The text is the relay's, so the error has no status, and never passes for a refusal of the credential.
-			return nil, s.fail(fmt.Errorf("the relay has closed the channel: %.300q", closed.CloseReason))
+			return nil, s.fail(fmt.Errorf("%w: %.300q", errChannelClosed, closed.CloseReason))
 		}
 		if !frame.GetPong() {
 			return frame, nil
