@@ -23,6 +23,8 @@ The omitted sum goes into `interval.Scope.Undecided`, which history and the repl
 
 The two days bound the maps that a query must consider. An edge that is cut off for longer has lost its first day anyway.
 
+A customer's token [does not get that sum](bugs/r5-tstate-3-token-reads-other-traffic.md).
+
 ## Wrong guess
 
 The first version changed only the coordinators, and the script of the cut-off edge still failed. That edge had received the new schema and not its map, and counted under the empty one. It now keeps its previous map.

@@ -8,4 +8,6 @@
 
 **Not fixed.** No fix was built. A gap does not state whether its totals are complete: a conflict from before feature version 5 has none, and a refused summary without counts has 0. Dropping the mark would overstate the share for those. A fix needs a further field in the gaps of history and of the shards' replies.
 
+A second review rejected dropping the mark for a gap with `lost_packets`. `buildLateTable` adds a late conflict's totals to the bounds and not to the uncounted traffic, so its share would pass any limit. A conflict also replaces reasons without a bound, such as `clock_unverified`, and a range can mix refused summaries with and without counts.
+
 **Test.** `TestKnownBugConflictWithStoredTotalsHasAnUnknownLoad`.

@@ -7,7 +7,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/testcluster"
 )
 
-// A customer's token gets the same bounds. Once a late map no longer widens those of an unchanged
+// Only an operator gets these bounds. Once a late map no longer widens those of an unchanged
 // customer, expect an upper bound equal to the estimate, and delete the known issue.
 func TestKnownBugLateMapAddsOtherTrafficToTheBoundOfASharedAddress(t *testing.T) {
 	t.Parallel()

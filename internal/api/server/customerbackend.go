@@ -22,7 +22,7 @@ func forceCustomer(ctx context.Context, request *query.Request) error {
 	if customer == "" {
 		return errNoCustomer
 	}
-	request.OmitMissing, request.Filters = true, maps.Clone(request.Filters)
+	request.IsRestricted, request.OmitMissing, request.Filters = true, true, maps.Clone(request.Filters)
 	if request.Dimension == traffic.Customer {
 		request.Keys, request.Limit = []string{customer}, 0
 		return nil

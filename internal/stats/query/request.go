@@ -89,6 +89,9 @@ type Request struct {
 	IsScreening bool
 	// IsTotalOnly states that the caller uses the scope of a row as that of the total.
 	IsTotalOnly bool
+	// IsRestricted is set for a token of one customer. Its bounds exclude the traffic that a late customer map has
+	// left without an owner, which is mostly that of other customers. The answer is then partial.
+	IsRestricted bool
 	// AcceptsNoShard gives a count whose shards are all unreachable an answer that covers nothing, with Answer.ShardFailure.
 	AcceptsNoShard bool
 

@@ -48,6 +48,19 @@ func (e *Engine) newScopeNarrower(request Request) ScopeNarrower {
 	})
 }
 
+// mayIncludeReassigned reports whether the upper bound of one of rows may include traffic that an edge has counted
+// under an earlier customer map. Pulls and sample rows never bound such traffic.
+func (e *Engine) mayIncludeReassigned(p *plan, rows []aggregate.Row) bool {
+	hasUndecided := func(row aggregate.Row) bool {
+		return row.Scope.Undecided.Value > 0 && p.narrowScope(row.Scope, e.formatKey(p, row.Keys)).Undecided.Value > 0
+	}
+	if p.Pull != nil || p.Rows != nil || e.Catalog.LoadReassignments == nil || !slices.ContainsFunc(rows, hasUndecided) {
+		return false
+	}
+	ids, isComplete := e.Catalog.LoadReassignments()
+	return !isComplete || !ids.IsEmpty()
+}
+
 // ListCountedCustomers returns the customers to which the keys or the filter of r confine it, or nil.
 func (r *Request) ListCountedCustomers(customers *customer.Map) (ids []uint32) {
 	if id := ParseCustomerID(traffic.Customer, r.Filters[traffic.Customer], customers); id != traffic.None {
