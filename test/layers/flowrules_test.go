@@ -1,8 +1,10 @@
 package layers
 
 import (
+	"cmp"
 	"maps"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -195,6 +197,54 @@ func TestRuleOfFlowsCountsOnlyItsEdge(t *testing.T) {
 		}
 		if expected := map[string]float64{"above_router": 1000, "below_idle": 0}; !maps.Equal(rates, expected) {
 			t.Errorf("the rates of the alerts are %v, expected %v", rates, expected)
+		}
+	})
+}
+
+// evaluateEdgeRule runs a rule on any port of the router for 4 minutes. It returns the keys of its alerts, and its first error.
+func (f *flowFleet) evaluateEdgeRule(above float64) (firingKeys []string, ruleError string) {
+	_, err := f.Admin().SetAlerts(f.t.Context(), alert.Config{Rules: []alert.Rule{{
+		Name: "Edge", Layer: flows, Edge: "router", Dimension: traffic.DstPort, Unit: alert.PacketsPerSecond, For: alert.Duration(3 * time.Minute), Thresholds: alert.Thresholds{Above: above},
+	}}})
+	testkit.RequireNoError(f.t, err)
+	for range 12 {
+		time.Sleep(20 * time.Second)
+		state, err := f.Admin().Alerts(f.t.Context())
+		testkit.RequireNoError(f.t, err)
+		firingKeys, ruleError = nil, cmp.Or(ruleError, state.Evaluations["Edge"].Error)
+		for _, fired := range state.Alerts {
+			firingKeys = append(firingKeys, fired.Key)
+		}
+	}
+	return firingKeys, ruleError
+}
+
+// Port 53 has 1,200 packets/s. In each epoch, 60 of 180 ports with 600 packets/s outrank it.
+func TestRuleOfOneEdgeFindsASteadyKeyBelowExportedFlows(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		host := f.hosts["router"]
+		host.Stop()
+		host.ListFlows = func(epoch traffic.Epoch, _ traffic.Direction) []testcluster.Flow {
+			flow := testcluster.Flow{Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("192.0.2.1"), DstPort: 53, Packets: 12_000, Bytes: 1_200_000}
+			exported := []testcluster.Flow{flow}
+			for index := range uint16(60) {
+				flow.DstPort, flow.Packets = 1000+60*uint16(epoch%exportEpochCount)+index, 18_000
+				exported = append(exported, flow)
+			}
+			return exported
+		}
+		host.Start()
+		if keys, ruleError := f.evaluateEdgeRule(1000); !slices.Equal(keys, []string{"53"}) || ruleError != "" {
+			t.Errorf("the alerts have the keys %q and the rule has the error %q, expected 53 and none", keys, ruleError)
+		}
+	})
+}
+
+// Once such a rule has its whole mean, expect the key 443 and no error, and delete the caveat in docs/netflow.md.
+func TestKnownBugRuleOfOneEdgeLacksTheEpochsBeyondTheRetention(t *testing.T) {
+	runFlowFleetWithOptions(t, testcluster.Options{Retention: time.Minute}, func(t *testing.T, f *flowFleet) {
+		if keys, ruleError := f.evaluateEdgeRule(800); len(keys) > 0 || !strings.Contains(ruleError, "retention") {
+			t.Errorf("the alerts have the keys %q and the rule has the error %q, expected none and one about the retention", keys, ruleError)
 		}
 	})
 }
