@@ -195,6 +195,7 @@ Each file records one design decision: the problem, every option with its number
 - [Figures of the first release](first-release-figures.md)
 - [Figures of the third release](third-release-figures.md)
 - [What the fixes after 2b44958 cost](fix-costs.md)
+- [What the fixes after 069217c1 cost](bug-round-costs.md)
 - [Grouping the packages by process](package-layout.md)
 - [Deployment: what a first installation found](deployment.md)
 - [A first start from secrets and empty volumes](containers.md)
