@@ -33,6 +33,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | D3, the rest | A NetFlow loss or change of rate that shows over an hour later leaves earlier epochs unmarked. | `TestKnownBugRateThatIsAnnouncedAfterAnHourLeavesEarlierEpochsComplete` | [Evidence now survives restarts](bugs/r5-inputs-1-2-13-15-18-discontinuities.md). No longer reach was tried. |
 | reports-11, the rest | A NetFlow byte counter that wraps to a plausible value is counted short. | `TestKnownBugPlausibleWrapOfAByteCounterIsComplete` | [An evident wrap now degrades the epoch](bugs/r5-reports-3-4-9-11-14-records.md). |
 | inputs-17, the rest | The upper bound for an exporter that has just gone silent assumes its usual load. | `TestKnownBugSilentAgentHasItsUsualLoadUntilItIsDead` | [Going missing at once](silent-streams.md) drops the counts of every edge with an idle link. |
+| tstate-3, the rest | After a late customer map, the upper bound that a customer's token reads can be too low. | `TestCustomerTokenReadsNoOtherTrafficUnderALateMap` | [The valid bound gave away other customers' traffic](bugs/r5-tstate-3-token-reads-other-traffic.md). |
 | operator-2, the rest | After a restore, an edge that is down has the labels of the backup. | `TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown` | [Running edges now declare them again](bugs/r5-operator-2-record-8-labels-after-a-restore.md). |
 | D5 | A recovery with too low a `--shards` gives complete answers without the omitted shard. | Scenario `shard-left-out-by-a-false-count-becomes-a-copy` | No fix was tried. Edges could report the shards that they know. |
 | D15 | A container without `--runtime-directory` can forget its failed first starts, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | No fix was tried. |
@@ -49,6 +50,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | talerts-2 | No Flowspec route is added while any edge of the layer is missing. | `TestKnownBugMissingIdleEdgeWithholdsEveryRoute` | No fix was tried. It is the cost of [the verification](route-verification.md), and 069217c1 announced. |
 | alerts-22, K32 | An unrelated missing edge can keep an alert firing. | `TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage` | [A cap by the edge's load](bugs/r5-alerts-3-dead-edge-clears-alert.md) clears it only for smaller edges. |
 | K33 | An alert clears if its flood moves to a missing edge. | `TestExpectedFailureAlertClearsWhileItsFloodIsOnAMissingEdge` | [The summaries equal those of a flood that has ended](bugs/K33-flood-on-missing-edge.md). |
+| tlate-2 | A rule on one edge of flows misses floods if its `for` exceeds the `retention`. | `TestKnownBugRuleOfOneEdgeLacksTheEpochsBeyondTheRetention` | Only [the error](bugs/r5-tlate-1-steady-key-of-one-edge.md) was added. Dividing by the retained time would fire for too short a flood. |
 | D45 | A `window` rule can miss a short burst that is spread over edges, and pulses can satisfy its `for`. | `TestKnownBugSpreadBurstFiresNothing`; `TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing`; `TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps` | [Constant reports](bugs/K35-pulses-satisfy-for.md) found the bursts, and displaced other alerts. |
 | D46 | A flood whose counts arrive over 15 minutes late can give an error in place of an alert. | `TestKnownBugFloodBeyondTheReachOfAPullFiresNothing`; `TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour` | [Longer retention](bugs/alerts-15-late-epochs-skipped.md) was rejected by calculation. Evaluating sample rows was not tried. |
 | D44, alerts-23 | After a restore, a flood can fire the rules of its edge's former region. | `TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup` | No fix was tried. It needs a backdated update, and late alerts held until the confirmation. |
@@ -65,9 +67,9 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | reports-5 | Routes stay if a reload of ExaBGP removes the announcer. | None | [ExaBGP closes the pipe first](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md), so no command can arrive. |
 | K3, the rest | A host cannot join for the first time while its disk hangs. | `TestKnownBugFirstJoinWaitsForADiskThatHangs` | [Other starts and stops are fixed](bugs/r5-core-11-edge-waits-for-a-hung-disk.md). Without a stored request, a restart would enroll the host twice. |
 | K52, limits-11 | The copy to a returning coordinator never finishes while elections recur. | None | No fix was tried. [Keeping the staged ranges](returning-member.md) is proposed. |
-| K55 | A recovered coordinator that restarts before the others have joined waits for them. | Scenario `limit-restarted-copy-waits-for-its-members` | The proposed fix was rejected: a rolled-back disk would lead alone. |
+| K55, limits-15 | A recovered coordinator that restarts before the others have joined waits for them. | Scenario `limit-restarted-copy-waits-for-its-members` | The proposed fix was rejected: a rolled-back disk would lead alone. |
 | K51 | A slow leader that uses a whole core keeps the lead. | `TestOnePauseOrOwnLoadMakesNoMemberSlow` asserts the cause. | [Only a leader that gets little run time hands over](slow-leader.md). |
-| J31, D50 | Very slow links between coordinators prevent a customer map's upload, or an election. | `TestLimitRoundTripOfEightSecondsPreventsALastingLeader` shows the election. None shows the upload. | [Longer election timeouts](bugs/K39-elections-on-slow-links.md) failed. Smaller chunks were not tried. |
+| J31, limits-16, D50 | Very slow links between coordinators prevent a customer map's upload, or an election. | `TestLimitRoundTripOfEightSecondsPreventsALastingLeader` shows the election. None shows the upload. | [Longer election timeouts](bugs/K39-elections-on-slow-links.md) failed. Smaller chunks were not tried. |
 |  | History stops if about 180,000 edges with long names are missing on one shard. | `TestKnownBugIdleRegionsOfTwiceThatShardExceedACommand` | [Other large commands are split](bugs/r5-limits-4-history-commands.md). |
 |  | A new shard cannot copy a catalog of over 512 MiB. | `TestKnownBugPageOfChangesHasAWholeSnapshot` | Found by reading. [Stored snapshots are split](bugs/r5-limits-5-large-changes.md), but the message is not. |
 
@@ -79,7 +81,8 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | D12 | A restore can undo the revocation of a token or a credential. | `TestKnownBugRepeatedJoinEnrollsARotatedToken` | [No fix was tried](bugs/testrejoin-7-repeated-join-revives-rotated-token.md). |
 | D17, J25 | Backups are not encrypted, and hold secrets. | `TestKnownBugBackupHasThePasswordOfAnAlertmanager` | No fix was tried. |
 | access-13, the rest | A customer's token reads the next customer of the same name, once an operator confirms that map. | `TestMapThatDropsOrReusesTheNameOfATokenNeedsConfirmation` shows that the map is accepted. None shows the read. | [It now needs the confirmation](bugs/r5-access-5-13-15-tokens-and-audit.md). Revoking would make a mistaken map irreversible. |
-| D19, tstate-3 | The bounds that a customer's token reads can reveal other customers' total traffic. | `TestKnownBugLateMapAddsOtherTrafficToTheBoundOfASharedAddress` | No fix was tried. A changed customer needs that bound, and an unchanged one a second field in history. |
+| D19, the rest | The bounds that a customer's token reads reveal the fleet's load. | None | [Other customers' traffic under a late map is now left out](bugs/r5-tstate-3-token-reads-other-traffic.md). No fix was tried for the rest. |
+| D11, access-12 | A shard that is cut off from shard 0 accepts revoked tokens and credentials until it returns. | `TestLimitCutOffShardAcceptsARevokedCredential` | [It cannot tell a revocation from none](bugs/testledger-4-5-cut-off-shard-catalog.md). A lease would end reads in every outage of shard 0. |
 |  | An error about a YAML file quotes a secret that is written as a key. | None | It cannot be told from a misspelled key. |
 | K56 | On macOS or NFS, a killed command can leave a hidden file with data or tokens. | None | Fixed only for local disks on Linux. |
 | access-15, the rest | A backup can be absent from the audit log. | `TestKnownBugRestartLosesThePendingAuditEntryOfABackup` | [Fixed without a restart](bugs/r5-access-5-13-15-tokens-and-audit.md). The rest needs a replicated command. |
@@ -90,7 +93,6 @@ These `TestLimit` tests were known-bug tests in 94e35a2e, and show a wrong answe
 
 | ID | Limit | Test | Why |
 | --- | --- | --- | --- |
-| D11 | A cut-off shard accepts a revoked credential. | `TestLimitCutOffShardAcceptsARevokedCredential` | [It cannot tell a revocation from none](bugs/testledger-4-5-cut-off-shard-catalog.md). |
 | D13 | A join token's holder reads the customer map. | `TestLimitJoinTokenHolderReadsTheCustomerMap` | [Every edge needs the map](bugs/K9-revoked-token.md). |
 | D14 | A host that has reached no coordinator is in no answer. | `TestLimitHostThatHasReachedNoCoordinatorIsInNoAnswer` | [Nothing knows of it](unknown-hosts.md). |
 | D23 | Dates are wrong if every clock of a shard is. | `TestLimitEnrollmentIsLateIfEveryClockIsAhead`, `TestLimitRemovalIsEarlyIfEveryClockIsBehind` | [Nothing shows it](bugs/K12-wrong-coordinator-clocks.md). |
