@@ -149,7 +149,9 @@ func TestChunkThatDoesNotContinueItsRangeIsRefused(t *testing.T) {
 
 func (c *testCluster) sumSentBytes() (byteCount float64) {
 	for _, m := range c.members {
-		byteCount += testutil.ToFloat64(m.node.metrics.sentBytes)
+		if m.node != nil {
+			byteCount += testutil.ToFloat64(m.node.metrics.sentBytes)
+		}
 	}
 	return byteCount
 }
@@ -163,13 +165,15 @@ func TestReturningMemberCopiesOnlyWhatItLacksOrHasWrong(t *testing.T) {
 	})
 	// The whole state would not fit beside the member's own.
 	limitDisk(m, 4400<<10)
+	// A slow follower may have needed a snapshot of its own.
+	earlierBytes := c.sumSentBytes()
 	c.start(m)
 	c.waitForVoters(m)
 	c.verify(m)
 	if _, _, err := m.node.disk.state.Get([]byte("expired")); err == nil {
 		t.Error("the member still has a key that the leader lacks")
 	}
-	if sentBytes := c.sumSentBytes(); sentBytes < 100*8<<10 || sentBytes > 300*8<<10 {
+	if sentBytes := c.sumSentBytes() - earlierBytes; sentBytes < 100*8<<10 || sentBytes > 300*8<<10 {
 		t.Errorf("%g bytes were sent, expected at least the 100 new commands, and less than the 300 old ones", sentBytes)
 	}
 }

@@ -30,6 +30,7 @@ func TestBacklogIsDeferredOnlyBeyondTheSpareBytes(t *testing.T) {
 	state := &State{Cutoff: cutoff}
 	for epoch := late; epoch < live; epoch++ {
 		entry := feed.NewEntry(epoch)
+		entry.Stored = entry.Stored.Clone() // All new entries share it.
 		if entry.Stored.AddRange(0, edgeCount); epoch == late {
 			entry.LateBytes = backlogBytes
 		}
