@@ -1,6 +1,6 @@
 # What the fixes after 069217c1 cost
 
-The fixes up to 9ca4aebe touched the paths of packets, summaries and queries. Only the NetFlow decoder was slower in every session of measurement, by about a fifth. Nothing was optimized.
+The fixes up to 9ca4aebe touched the paths of packets, summaries and queries. Only the NetFlow decoder was slower in every session of measurement: by 14% alone, and by 21% beside other benchmarks. Nothing was optimized.
 
 ## Method
 
@@ -38,7 +38,7 @@ A cell is the median of the runs, with their range; no run is left out. Where a 
 | `HotEpoch/without_memory` | ms | 3 | 44.2 (42 to 44.9) | 46.1 (40.5 to 50.8) | 1.04 |
 | `HotEpoch/with_memory` | ms | 3 | 62.2 (59.4 to 70.4) | 64 (61 to 74.3) | 1.03 |
 
-**NetFlow** takes about 40 ns more for each record. It was slower in eight of nine pairs of runs. The probable cause is c26e84d4, which matches rates by scope, with 686264c1: a CPU profile shows the new `updateQuery` and a longer `chooseRate`, both on the path of each record. That profile, from a loaded Xeon machine, had a difference of only 4% in all, so it does not explain the whole. The commits were not bisected. The code decides which rate a record gets, so no quick change was tried.
+**NetFlow** takes 24 to 40 ns more for each record. It was slower in eight of these nine pairs of runs, and in five of the seven [repeated ones](#the-suspects-alone). The probable cause is c26e84d4, which matches rates by scope, with 686264c1: a CPU profile shows the new `updateQuery` and a longer `chooseRate`, both on the path of each record. That profile, from a loaded Xeon machine, had a difference of only 4% in all, so it does not explain the whole. The commits were not bisected. The code decides which rate a record gets, so no quick change was tried.
 
 **The hot edge** is probably not slower. Its control, which runs no code of the product, moved by as much. The packages `meter` and `sampler` have not changed, and `packet` and `sketch` by twelve lines. With batches of 64, 9ca4aebe was slower in all three pairs of one session, and faster in two of three of the next.
 
@@ -105,6 +105,17 @@ A cell is the median of the runs, with their range; no run is left out. Where a 
 The writer's ratio at 200 edges is probably noise. CPU profiles of 400 edges on the loaded machine had 18.95 s in the writer for 069217c1 and 18.78 s for 9ca4aebe, with the same distribution. Stored bytes are equal. At 4,000 edges, allocations rose in every run: from 12.7 to 13.5 MB for writing an epoch, from 2.8 to 4.3 MB for the scan, and from 7.8 to 8.3 MB for validation.
 
 Every backlog ended with exact totals, and no new range was later than 0.13 s. Five of the six runs of 1,000 edges, on both commits, reached the time limit of 44 s after they had printed all their figures.
+
+## The suspects alone
+
+A fourth session ran four of the bold cases one at a time, for 0.8 s each. Sealing and planning had seemed 13% to 28% slower, and were not. NetFlow still was.
+
+| Case | Unit | Runs | 069217c1 | 9ca4aebe | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| NetFlow 9, a datagram of 24 records | µs | 7 | 4.13 (3.65 to 4.81) | 4.69 (3.93 to 5.43) | **1.14** |
+| `SealWithList/hot/plain` | ms | 7 | 10.1 (9.43 to 11.0) | 9.91 (9.58 to 10.7) | 0.98 |
+| `SealWithList/hot/listed` | ms | 7 | 15.9 (14.2 to 22.3) | 15.8 (14.7 to 19.9) | 0.99 |
+| `Plan`, 4,000 edges, tenfold load | ms | 7 | 5.28 (4.52 to 6.54) | 5.18 (4.38 to 6.23) | 0.98 |
 
 ## Not measured
 
