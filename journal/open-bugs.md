@@ -63,8 +63,8 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | ID | Bug | Test | What was tried |
 | --- | --- | --- | --- |
 | K31 | Shards that are 500 ms or more apart take each other for unreachable. | `TestKnownBugShardBeyondThePollTimeoutFallsBackForGood` | Not changed: [that timeout](bugs/r5-K31-distant-shard.md) also bounds clock readings and failovers. |
-| K30, alerts-20 | A suspended announcer withdraws no Flowspec route. | None | [A route has no lifetime](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md). The hung disk is fixed. |
-| reports-5 | Routes stay if a reload of ExaBGP removes the announcer. | None | [ExaBGP closes the pipe first](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md), so no command can arrive. |
+| K30, alerts-20 | A suspended announcer withdraws no Flowspec route. | `TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem` | [A route has no lifetime](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md). The hung disk is fixed. |
+| reports-5 | Routes stay if a reload of ExaBGP removes the announcer. | `TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem` | [ExaBGP closes the pipe first](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md), so no command can arrive. |
 | K3, the rest | A host cannot join for the first time while its disk hangs. | `TestKnownBugFirstJoinWaitsForADiskThatHangs` | [Other starts and stops are fixed](bugs/r5-core-11-edge-waits-for-a-hung-disk.md). Without a stored request, a restart would enroll the host twice. |
 | K52, limits-11 | The copy to a returning coordinator never finishes while elections recur. | None | No fix was tried. [Keeping the staged ranges](returning-member.md) is proposed. |
 | K55, limits-15 | A recovered coordinator that restarts before the others have joined waits for them. | Scenario `limit-restarted-copy-waits-for-its-members` | The proposed fix was rejected: a rolled-back disk would lead alone. |

@@ -145,3 +145,7 @@ The other 171 covered cases, on alerts, outages, rates and limits, were not read
 | --- | --- |
 | For 10 s after every shard has a leave that was dated at its arrival, the fault checker lets answers name that edge | Looser for those 10 s, in which an answer that names it is partial. The catalog had ended the edge by the latest clock, an hour ahead, and corrected that two changes later, as [the manual](../docs/internals/coordinator.md#clocks) states for a removal. The checker allows a removal that whole hour. [The run](final-checks.md) had two answers in between. |
 | A second reader's verdict on that change, model-labelled | The product is right: a late end only names an edge without traffic as missing. The manual did not state it for a leave, and now does. **Looser than needed:** the 10 s also applied if the wrong clocks were behind. They now need a coordinator's clock that was ahead. The scenario `leave-beside-a-clock-that-is-ahead` pins both corrections. If the first shard has that clock, the correction waits for it, which the checker does not allow for: such a run can fail although the product is right. |
+
+## A check that became weaker after 069217c1
+
+`checkShares` of the model had asserted the wrong share of tstate-1. Its replacement accepts a range for a partial answer with a late customer map, and that range includes the old value. Two readers who did not write it found it weaker, and it has not been tightened. The model would therefore miss a return of that bug, which only its scenarios and its unit test catch. An exact check needs the model to know which customers each map has changed.

@@ -2,6 +2,7 @@ package mitigation
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -53,7 +54,9 @@ type session struct {
 	directory string
 	api       *httptest.Server
 	exabgp    *exec.Cmd
-	isFiring  atomic.Bool
+	// configPath is the file of exabgp.
+	configPath string
+	isFiring   atomic.Bool
 	// isHanging makes the API reply to no request.
 	isHanging atomic.Bool
 }
@@ -113,8 +116,9 @@ cd %s; echo $$ >pid
 SKETCHMON_TOKEN=test exec %s alerts announce --format exabgp --url %s "$@" --allow-sources 192.0.2.53 --hold 5s --state-file state %s
 `, s.directory, executable, s.api.URL, flags), 0o700))
 	s.startProcess(nil, "bird", "-f", "-s", filepath.Join(s.directory, "socket"), "-c", testkit.WriteFile(t, "bird.conf", fmt.Sprintf(birdConfig, subnet)))
+	s.configPath = testkit.WriteFile(t, "exabgp.conf", fmt.Sprintf(exabgpConfig, subnet, script, readDocumentedPrefixes(t)))
 	s.exabgp = s.startProcess([]string{"exabgp_api_cli=false", "exabgp_log_destination=stdout", "exabgp_daemon_user=root", "exabgp_daemon_drop=false"},
-		"exabgp", testkit.WriteFile(t, "exabgp.conf", fmt.Sprintf(exabgpConfig, subnet, script, readDocumentedPrefixes(t))))
+		"exabgp", s.configPath)
 	return s
 }
 
@@ -150,13 +154,21 @@ func (s *session) killAnnouncer() {
 	testkit.RequireNoError(s, syscall.Kill(id, syscall.SIGKILL))
 }
 
-func TestRouterGetsEachRouteUntilItExpires(t *testing.T) {
+// routeCount is the routes of a session that is firing.
+const routeCount = 7
+
+// buildAnnouncer skips the test unless it can start a session.
+func buildAnnouncer(t *testing.T) (executable string) {
 	inputtest.RequireNamespace(t)
 	testkit.FindProgram(t, "exabgp")
 	testkit.FindProgram(t, "bird")
-	executable := filepath.Join(t.TempDir(), "sketchmon")
+	executable = filepath.Join(t.TempDir(), "sketchmon")
 	testkit.RequireNoError(t, testkit.BuildExecutable(executable))
-	const routeCount = 7
+	return executable
+}
+
+func TestRouterGetsEachRouteUntilItExpires(t *testing.T) {
+	executable := buildAnnouncer(t)
 	subnet := 0
 	for name, endRoutes := range map[string]func(*session){
 		"the alert clears": func(s *session) {
@@ -235,4 +247,44 @@ func TestRouterGetsEachRouteUntilItExpires(t *testing.T) {
 		})
 		s.waitForRoutes(0, true)
 	})
+}
+
+func TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem(t *testing.T) {
+	executable := buildAnnouncer(t)
+	for index, test := range []struct {
+		name          string
+		stopAnnouncer func(*session)
+	}{
+		{"the announcer is suspended", func(s *session) {
+			id := s.readProcessID()
+			testkit.RequireNoError(s, syscall.Kill(id, syscall.SIGSTOP))
+			// ExaBGP ends first, so that it starts no successor.
+			s.Cleanup(func() { _, _ = s.exabgp.Process.Kill(), syscall.Kill(id, syscall.SIGKILL) })
+		}},
+		{"a reload removes the announcer", func(s *session) {
+			config, err := os.ReadFile(s.configPath)
+			testkit.RequireNoError(s, err)
+			testkit.RequireNoError(s, os.WriteFile(s.configPath, regexp.MustCompile(`(?s)process sketchmon \{.*?\}|api \{.*?\}`).ReplaceAll(config, nil), 0o600))
+			testkit.WaitUntil(s, func() error {
+				// ExaBGP ignores the signal while it sends updates.
+				if err := syscall.Kill(s.readProcessID(), 0); err == nil {
+					time.Sleep(time.Second)
+					return errors.Join(errors.New("the announcer still runs"), s.exabgp.Process.Signal(syscall.SIGUSR1))
+				}
+				return nil
+			})
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			s := startSession(t, executable, 200+index, "--apply")
+			s.waitForRoutes(routeCount, true)
+			test.stopAnnouncer(s)
+			s.isFiring.Store(false)
+			time.Sleep(7 * time.Second)
+			if !strings.Contains(s.queryRouter("show route table all all"), "{ dst ") {
+				t.Error("the routes have ended with their hold: make this a regression test, and delete the known issue")
+			}
+		})
+	}
 }
