@@ -25,6 +25,18 @@ import (
 	"github.com/rivermark/sketchmon/proto/replicapb"
 )
 
+// serialLinkFS holds mutex in Link. That of vfs.MemFS takes its read lock twice, and so deadlocks with a concurrent CrashClone.
+type serialLinkFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (f serialLinkFS) Link(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Link(oldName, newName)
+}
+
 // interceptWrites calls intercept before each operation that changes fileSystem.
 func interceptWrites(fileSystem vfs.FS, intercept func(errorfs.Op) error) vfs.FS {
 	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -296,7 +308,7 @@ func checkEveryCrashPoint(t *testing.T, stage func(sender, receiver *disk) (*sta
 	var mutex sync.Mutex
 	var crashes []*vfs.MemFS
 	var isInstalling atomic.Bool
-	receiver, _, _ := openApplier(t, interceptWrites(memory, func(op errorfs.Op) error {
+	receiver, _, _ := openApplier(t, interceptWrites(serialLinkFS{memory, &mutex}, func(op errorfs.Op) error {
 		if isInstalling.Load() && op.Kind != errorfs.OpFileWrite {
 			mutex.Lock()
 			defer mutex.Unlock()
