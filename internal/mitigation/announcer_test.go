@@ -182,8 +182,9 @@ func TestHungDiskDelaysOnlyAnnouncements(t *testing.T) {
 		s, isHung, repaired := newSpeaker(t), false, make(chan struct{})
 		writeStateFile = func(path string, data []byte, mode fs.FileMode) error {
 			var mustWait bool
-			if s.update(func() { mustWait = isHung }); mustWait {
-				<-repaired
+			var repair chan struct{}
+			if s.update(func() { mustWait, repair = isHung, repaired }); mustWait {
+				<-repair
 			}
 			return atomicfile.WriteFile(path, data, mode)
 		}
