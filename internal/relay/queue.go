@@ -18,6 +18,8 @@ type sendQueue struct {
 	bulkCounts map[uint64]int
 	// channelBytes is the size of control and bulk.
 	channelBytes int
+	// canSplit is set if the coordinator joins the parts of a message.
+	canSplit bool
 }
 
 func (q *sendQueue) addChannelFrame(frame *ingestpb.RelayFrame) {
@@ -36,10 +38,14 @@ func (q *sendQueue) addChannelFrame(frame *ingestpb.RelayFrame) {
 func (q *sendQueue) isEmpty() bool { return len(q.urgent)+len(q.control)+len(q.bulk) == 0 }
 
 // takeBatch removes the next frames. It adds none of bulk once they have bulkBytes, which must not exceed relaylink.BatchBytes.
+// A longer message leaves in parts of that size, so that pings and bundles can pass its rest.
 func (q *sendQueue) takeBatch(bulkBytes int) (frames []*ingestpb.RelayFrame) {
 	size := 0
+	mustSplit := func(frame *ingestpb.RelayFrame, limitBytes int) bool {
+		return q.canSplit && len(frame.GetMessage()) > limitBytes
+	}
 	takeFrames := func(queue *[]*ingestpb.RelayFrame, limitBytes int) {
-		for ; len(*queue) > 0 && size < limitBytes; (*queue)[0], *queue = nil, (*queue)[1:] {
+		for ; len(*queue) > 0 && size < limitBytes && !mustSplit((*queue)[0], limitBytes); (*queue)[0], *queue = nil, (*queue)[1:] {
 			frames, size = append(frames, (*queue)[0]), size+proto.Size((*queue)[0])
 		}
 	}
@@ -54,5 +60,16 @@ func (q *sendQueue) takeBatch(bulkBytes int) (frames []*ingestpb.RelayFrame) {
 			delete(q.bulkCounts, frame.GetChannelId())
 		}
 	}
+	if len(q.bulk) > 0 && size < bulkBytes {
+		frames = append(frames, q.takePart(bulkBytes-size))
+	}
 	return frames
+}
+
+// takePart removes the first partBytes of the first message in bulk, which must be longer.
+func (q *sendQueue) takePart(partBytes int) *ingestpb.RelayFrame {
+	whole := q.bulk[0]
+	q.bulk[0] = relaylink.NewMessageFrame(whole.GetChannelId(), whole.GetMessage()[partBytes:])
+	q.channelBytes -= proto.Size(whole) - proto.Size(q.bulk[0])
+	return &ingestpb.RelayFrame{ChannelId: whole.GetChannelId(), Content: &ingestpb.RelayFrame_MessagePart{MessagePart: whole.GetMessage()[:partBytes]}}
 }

@@ -118,6 +118,9 @@ func (s *coordinatorStream) handleFrames(u *upstream, frames []*ingestpb.RelayFr
 		case *ingestpb.RelayFrame_Pong:
 			s.recordPong()
 		case *ingestpb.RelayFrame_Assignment:
+			s.mutex.Lock()
+			s.unsent.canSplit = content.Assignment.GetAcceptsMessageParts()
+			s.mutex.Unlock()
 			s.relay.setStream(u, s, content.Assignment.GetCoordinatorAddresses())
 			s.relay.updateUpstreams()
 			s.sendPing()

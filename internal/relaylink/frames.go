@@ -3,6 +3,7 @@ package relaylink
 import (
 	"bufio"
 	"encoding/binary"
+	"fmt"
 	"io"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -48,6 +49,34 @@ func WriteFrames(destination io.Writer, frames ...*ingestpb.RelayFrame) (err err
 	}
 	_, err = destination.Write(encoded)
 	return err
+}
+
+// MessageJoiner joins the parts of the one incomplete message of a relay's stream.
+type MessageJoiner struct {
+	channelID uint64
+	prefix    []byte
+}
+
+// AddPart refuses a part of a second message, and a message of over MaxFrameBytes.
+func (j *MessageJoiner) AddPart(channelID uint64, part []byte) error {
+	if len(j.prefix) > 0 && channelID != j.channelID {
+		return fmt.Errorf("channel %d starts a message while that of channel %d is incomplete", channelID, j.channelID)
+	}
+	if len(j.prefix)+len(part) > MaxFrameBytes {
+		return fmt.Errorf("the parts of a message of channel %d exceed %d bytes", channelID, MaxFrameBytes)
+	}
+	j.channelID, j.prefix = channelID, append(j.prefix, part...)
+	return nil
+}
+
+// CompleteMessage returns the message of channelID that ends with suffix.
+func (j *MessageJoiner) CompleteMessage(channelID uint64, suffix []byte) []byte {
+	if len(j.prefix) == 0 || channelID != j.channelID {
+		return suffix
+	}
+	prefix := j.prefix
+	j.prefix = nil
+	return append(prefix, suffix...)
 }
 
 // NewMessageFrame returns the frame of a sealed message.

@@ -17,6 +17,6 @@ The tester of the core found both, with an HTB class on a site's uplink.
 
 Remembering congestion for only 5 s failed, since rows come once a minute. Remembering every blocked write for two minutes would have slowed the failover of any site with a long round trip. Pongs between batches were not tried, because one frame can be a megabyte.
 
-The first version let gRPC queue its 96 KiB. It passed the script once and failed once: openings of channels timed out, those edges dialed directly, and the relay's share of the link fell until all had left. That feedback remains, so a site that has left its relays may not find back while its link is full. A frame is also never split, so one call of rows that takes 15 s still drives the edges away.
+The first version let gRPC queue its 96 KiB. It passed the script once and failed once: openings of channels timed out, those edges dialed directly, and the relay's share of the link fell until all had left. That feedback remains, so a site that has left its relays may not find back while its link is full. Long frames [are now split](r5-relay-long-message-blocks-bundles.md).
 
 With a wait of 3 s for the relays, the script passed 2 of 3 runs. In the third, openings of channels exceeded the relay's 10 s, which is now 15 s. With 6 s, all four runs had every summary bundled from the second minute on. Two had no backlog after 210 s. The other two had about 400 missing edge-epochs then, and were still catching up on a full link; what took their bytes was not measured.

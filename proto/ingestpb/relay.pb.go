@@ -205,6 +205,7 @@ type RelayFrame struct {
 	//	*RelayFrame_Bundle
 	//	*RelayFrame_BundleResult
 	//	*RelayFrame_Assignment
+	//	*RelayFrame_MessagePart
 	Content       isRelayFrame_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -378,6 +379,15 @@ func (x *RelayFrame) GetAssignment() *RelayAssignment {
 	return nil
 }
 
+func (x *RelayFrame) GetMessagePart() []byte {
+	if x != nil {
+		if x, ok := x.Content.(*RelayFrame_MessagePart); ok {
+			return x.MessagePart
+		}
+	}
+	return nil
+}
+
 type isRelayFrame_Content interface {
 	isRelayFrame_Content()
 }
@@ -442,6 +452,12 @@ type RelayFrame_Assignment struct {
 	Assignment *RelayAssignment `protobuf:"bytes,14,opt,name=assignment,proto3,oneof"`
 }
 
+type RelayFrame_MessagePart struct {
+	// From a relay, if the assignment has accepts_message_parts: a part of the channel's next message, whose last
+	// bytes follow as message. Only one message of a stream is incomplete at a time.
+	MessagePart []byte `protobuf:"bytes,16,opt,name=message_part,json=messagePart,proto3,oneof"`
+}
+
 func (*RelayFrame_Open) isRelayFrame_Content() {}
 
 func (*RelayFrame_Challenge) isRelayFrame_Content() {}
@@ -467,6 +483,8 @@ func (*RelayFrame_Bundle) isRelayFrame_Content() {}
 func (*RelayFrame_BundleResult) isRelayFrame_Content() {}
 
 func (*RelayFrame_Assignment) isRelayFrame_Content() {}
+
+func (*RelayFrame_MessagePart) isRelayFrame_Content() {}
 
 type ChannelOpen struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -813,8 +831,10 @@ type RelayAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ingest addresses of the shard that has the relay's region.
 	CoordinatorAddresses []string `protobuf:"bytes,1,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Coordinators before 0.6 ignore message_part.
+	AcceptsMessageParts bool `protobuf:"varint,2,opt,name=accepts_message_parts,json=acceptsMessageParts,proto3" json:"accepts_message_parts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RelayAssignment) Reset() {
@@ -852,6 +872,13 @@ func (x *RelayAssignment) GetCoordinatorAddresses() []string {
 		return x.CoordinatorAddresses
 	}
 	return nil
+}
+
+func (x *RelayAssignment) GetAcceptsMessageParts() bool {
+	if x != nil {
+		return x.AcceptsMessageParts
+	}
+	return false
 }
 
 // RelayedCall is a unary call of Ingest, or its reply, within a message of a channel.
@@ -949,7 +976,7 @@ const file_ingestpb_relay_proto_rawDesc = "" +
 	"RelayBatch\x127\n" +
 	"\x06frames\x18\x01 \x03(\v2\x1f.sketchmon.ingest.v1.RelayFrameR\x06frames\x12)\n" +
 	"\x10compressed_batch\x18\x02 \x01(\fR\x0fcompressedBatch\x12#\n" +
-	"\rbundle_tables\x18\x03 \x03(\fR\fbundleTables\"\xdb\x05\n" +
+	"\rbundle_tables\x18\x03 \x03(\fR\fbundleTables\"\x80\x06\n" +
 	"\n" +
 	"RelayFrame\x12\x1d\n" +
 	"\n" +
@@ -971,7 +998,8 @@ const file_ingestpb_relay_proto_rawDesc = "" +
 	"\rbundle_result\x18\r \x01(\v2!.sketchmon.ingest.v1.BundleResultH\x00R\fbundleResult\x12F\n" +
 	"\n" +
 	"assignment\x18\x0e \x01(\v2$.sketchmon.ingest.v1.RelayAssignmentH\x00R\n" +
-	"assignmentB\t\n" +
+	"assignment\x12#\n" +
+	"\fmessage_part\x18\x10 \x01(\fH\x00R\vmessagePartB\t\n" +
 	"\acontent\"V\n" +
 	"\vChannelOpen\x12\x17\n" +
 	"\aedge_id\x18\x01 \x01(\rR\x06edgeId\x12\x14\n" +
@@ -997,9 +1025,10 @@ const file_ingestpb_relay_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x10returned_indexes\x18\x02 \x03(\rR\x0freturnedIndexes\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12'\n" +
-	"\x0frebuild_indexes\x18\x04 \x03(\rR\x0erebuildIndexes\"F\n" +
+	"\x0frebuild_indexes\x18\x04 \x03(\rR\x0erebuildIndexes\"z\n" +
 	"\x0fRelayAssignment\x123\n" +
-	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses\"\x91\x01\n" +
+	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses\x122\n" +
+	"\x15accepts_message_parts\x18\x02 \x01(\bR\x13acceptsMessageParts\"\x91\x01\n" +
 	"\vRelayedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x12\n" +
@@ -1070,6 +1099,7 @@ func file_ingestpb_relay_proto_init() {
 		(*RelayFrame_Bundle)(nil),
 		(*RelayFrame_BundleResult)(nil),
 		(*RelayFrame_Assignment)(nil),
+		(*RelayFrame_MessagePart)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -102,7 +102,8 @@ func (s *Server) assignRelay(current *catalog.Catalog, r *relayStream) {
 	}
 	if r.assignedAddresses == nil || !slices.Equal(addresses, r.assignedAddresses) {
 		r.assignedAddresses = addresses
-		r.sendFrame(&ingestpb.RelayFrame{Content: &ingestpb.RelayFrame_Assignment{Assignment: &ingestpb.RelayAssignment{CoordinatorAddresses: addresses}}})
+		assignment := &ingestpb.RelayAssignment{CoordinatorAddresses: addresses, AcceptsMessageParts: true}
+		r.sendFrame(&ingestpb.RelayFrame{Content: &ingestpb.RelayFrame_Assignment{Assignment: assignment}})
 	}
 }
 

@@ -56,8 +56,9 @@ type relayStream struct {
 	wakeup            chan struct{}
 	validationSlots   chan struct{}
 	workers           sync.WaitGroup
-	// receiveMutex is held during Receive, so that no session opens after Close has closed the others.
+	// receiveMutex is held during Receive, so that no session opens after Close has closed the others. It protects joiner.
 	receiveMutex wait.Mutex
+	joiner       relaylink.MessageJoiner
 
 	// mutex protects the fields below. It is taken after Server.mutex and any session's mutex.
 	mutex sync.Mutex
@@ -150,9 +151,14 @@ func (r *relayStream) Receive(encoded []byte) error {
 			if err := r.openChannel(frame.GetChannelId(), content.Open); err != nil {
 				r.sendFrame(relaylink.NewCloseFrame(frame.GetChannelId(), err))
 			}
+		case *ingestpb.RelayFrame_MessagePart:
+			if err := r.joiner.AddPart(frame.GetChannelId(), content.MessagePart); err != nil {
+				return status.Error(codes.InvalidArgument, err.Error())
+			}
 		case *ingestpb.RelayFrame_Message:
+			message := r.joiner.CompleteMessage(frame.GetChannelId(), content.Message)
 			if channel := r.findChannel(frame.GetChannelId()); channel != nil {
-				if err := channel.receive(content.Message); err != nil {
+				if err := channel.receive(message); err != nil {
 					channel.End(err)
 				}
 			}
