@@ -39,9 +39,12 @@ func (e *edge) findController(direction traffic.Direction) *controller.Controlle
 func (e *edge) collectEpoch(epoch traffic.Epoch) []meter.Measurement {
 	measurements := make([]meter.Measurement, len(e.inputs))
 	for index, input := range e.inputs {
-		// Feature version 4 brings the marks of a clock and of a template, and the totals of interfaces.
 		measurement := &measurements[index]
-		if *measurement = input.Collect(epoch); !e.schemas.acceptsUnverifiedClock() {
+		if *measurement = input.Collect(epoch); measurement.IsLossUnbounded && !e.schemas.getConfiguration().GetAcceptsUnboundedLoss() {
+			measurement.Missing = cmp.Or(measurement.Missing, traffic.ReasonDeadInput)
+		}
+		// Feature version 4 brings the marks of a clock and of a template, and the totals of interfaces.
+		if !e.schemas.acceptsUnverifiedClock() {
 			if measurement.Interfaces = nil; measurement.IsTemplateUnconfirmed {
 				measurement.Missing = cmp.Or(measurement.Missing, traffic.ReasonNoTemplate)
 			}

@@ -65,6 +65,9 @@ const (
 	ReasonDelayExceeded Reason = "delay_exceeded"
 	// ReasonTemplateUnconfirmed states that records were decoded by a template or a rate that a lost datagram may have replaced. No bound allows for that.
 	ReasonTemplateUnconfirmed Reason = "template_unconfirmed"
+	// ReasonUnboundedLoss states that the edge lacks an unknown part of its traffic, such as that of a silent exporter.
+	// Its counts are stored and added as those of a degraded edge, but an answer lists it as missing, since no upper bound holds.
+	ReasonUnboundedLoss Reason = "unbounded_loss"
 	// ReasonLateEvidence states that the edge has learned after the seal that its counts may be wrong. No bound allows for that.
 	ReasonLateEvidence Reason = "late_evidence"
 )
@@ -72,5 +75,5 @@ const (
 // IsDegradation reports whether an edge that has r in a single epoch is counted.
 func (r Reason) IsDegradation() bool {
 	return r == ReasonCountedLoss || r == ReasonClockUnverified || r == ReasonDelayExceeded || r == ReasonTemplateUnconfirmed || r == ReasonLateEvidence ||
-		r == ReasonIdentityConflict
+		r == ReasonUnboundedLoss || r == ReasonIdentityConflict
 }

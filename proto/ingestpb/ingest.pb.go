@@ -831,8 +831,10 @@ type Configuration struct {
 	Activations []*Activation `protobuf:"bytes,19,rep,name=activations,proto3" json:"activations,omitempty"`
 	// The ingest addresses of the other shards. An edge without a leader calls LookUpAddresses on those.
 	LookupAddresses []string `protobuf:"bytes,20,rep,name=lookup_addresses,json=lookupAddresses,proto3" json:"lookup_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set once every coordinator reads the mark for an unbounded loss, in a summary and in sample rows.
+	AcceptsUnboundedLoss bool `protobuf:"varint,21,opt,name=accepts_unbounded_loss,json=acceptsUnboundedLoss,proto3" json:"accepts_unbounded_loss,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -919,6 +921,13 @@ func (x *Configuration) GetLookupAddresses() []string {
 		return x.LookupAddresses
 	}
 	return nil
+}
+
+func (x *Configuration) GetAcceptsUnboundedLoss() bool {
+	if x != nil {
+		return x.AcceptsUnboundedLoss
+	}
+	return false
 }
 
 // Schema states what edges count from first_epoch onward.
@@ -2014,7 +2023,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x0fOUTCOME_INVALID\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_NOT_ENDED\x10\x06\x12\x11\n" +
 	"\rOUTCOME_RETRY\x10\aB\t\n" +
-	"\a_digest\"\x9e\x03\n" +
+	"\a_digest\"\xd4\x03\n" +
 	"\rConfiguration\x125\n" +
 	"\aschemas\x18\x01 \x03(\v2\x1b.sketchmon.ingest.v1.SchemaR\aschemas\x123\n" +
 	"\x15coordinator_addresses\x18\x02 \x03(\tR\x14coordinatorAddresses\x12%\n" +
@@ -2023,7 +2032,8 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\x11 \x01(\bR\risUnconfirmed\x128\n" +
 	"\x18accepts_unverified_clock\x18\x12 \x01(\bR\x16acceptsUnverifiedClock\x12A\n" +
 	"\vactivations\x18\x13 \x03(\v2\x1f.sketchmon.ingest.v1.ActivationR\vactivations\x12)\n" +
-	"\x10lookup_addresses\x18\x14 \x03(\tR\x0flookupAddresses\"\xb2\x01\n" +
+	"\x10lookup_addresses\x18\x14 \x03(\tR\x0flookupAddresses\x124\n" +
+	"\x16accepts_unbounded_loss\x18\x15 \x01(\bR\x14acceptsUnboundedLoss\"\xb2\x01\n" +
 	"\x06Schema\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x16\n" +

@@ -206,6 +206,7 @@ func (s *Server) announceCatalog(state *store.State, addresses []string, announc
 		AcceptsAmbiguity: true,
 
 		AcceptsUnverifiedClock: current.FeatureVersion() >= catalog.FourthFeatureVersion,
+		AcceptsUnboundedLoss:   current.FeatureVersion() >= catalog.FifthFeatureVersion,
 	}
 	// A shard without recent summaries may never have got the maps of earlier schemas, which the first shard deletes.
 	for _, schema := range current.SchemasFrom(max(state.HighestEpoch, traffic.EpochAt(s.config.Now())-1)) {

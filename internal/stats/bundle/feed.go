@@ -88,7 +88,8 @@ func canFeed(sealed *summary.Summary, parts []Part) bool {
 	entryCount := 0
 	for _, part := range parts {
 		own := sealed.SelectDirection(part.Measurement.Direction)
-		if own == nil || own.Missing != "" || own.IsLimited() || own.MaxDelaySeconds > 0 || own.IsTemplateUnconfirmed || !sketch.FindKind(own.Sketch).ListsKeys() {
+		if own == nil || own.Missing != "" || own.IsLimited() || own.MaxDelaySeconds > 0 || own.IsTemplateUnconfirmed || own.IsLossUnbounded ||
+			!sketch.FindKind(own.Sketch).ListsKeys() {
 			return false
 		}
 		for i := range part.Measurement.Tables {

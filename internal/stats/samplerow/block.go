@@ -29,14 +29,15 @@ const (
 	ClockUnverified
 	DelayExceeded
 	TemplateUnconfirmed
+	UnboundedLoss
 )
 
 // Reason returns the reason that an answer states, which is empty for NotDegraded.
 func (d Degradation) Reason() traffic.Reason {
 	return [...]traffic.Reason{
 		CountedLoss: traffic.ReasonCountedLoss, ClockUnverified: traffic.ReasonClockUnverified, DelayExceeded: traffic.ReasonDelayExceeded,
-		TemplateUnconfirmed: traffic.ReasonTemplateUnconfirmed,
-	}[min(d, TemplateUnconfirmed)]
+		TemplateUnconfirmed: traffic.ReasonTemplateUnconfirmed, UnboundedLoss: traffic.ReasonUnboundedLoss,
+	}[min(d, UnboundedLoss)]
 }
 
 // Section describes one edge-epoch in one direction.
@@ -226,7 +227,7 @@ func (b *Block) validate() error {
 	var sections [MinuteEpochCount]*Section
 	for index := range b.Sections {
 		s := &b.Sections[index]
-		if sections[s.EpochOffset] != nil || s.Degradation > TemplateUnconfirmed || slices.Max(s.Totals[:maxCustomerScale]) > maxTotal || s.Totals[maxBaseWeight] > MaxWeight {
+		if sections[s.EpochOffset] != nil || s.Degradation > UnboundedLoss || slices.Max(s.Totals[:maxCustomerScale]) > maxTotal || s.Totals[maxBaseWeight] > MaxWeight {
 			return fmt.Errorf("the section of epoch %d is repeated, or has a value out of range", b.Minute+traffic.Epoch(s.EpochOffset))
 		}
 		sections[s.EpochOffset] = s

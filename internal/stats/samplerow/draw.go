@@ -214,6 +214,8 @@ func (d *drawing) buildBlock(rows Frame) *Block {
 		section.ObservedFields = section.ObservedFields.With(c.Field.ID) &^ d.Unobserved
 	}
 	switch {
+	case d.Totals.IsLossUnbounded:
+		section.Degradation = UnboundedLoss
 	case d.Totals.IsTemplateUnconfirmed:
 		section.Degradation = TemplateUnconfirmed
 	case d.Totals.IsDelayExceeded:

@@ -42,6 +42,9 @@ type Totals struct {
 	IsDelayExceeded bool  `handover:"-"`
 	// IsTemplateUnconfirmed is set if a NetFlow record was decoded by a template or a rate that may have been outdated.
 	IsTemplateUnconfirmed bool `handover:"-"`
+	// IsLossUnbounded is set if the counts lack an unknown part of the traffic, such as that of a silent exporter.
+	// They still give lower bounds. LostPackets is then only an estimate.
+	IsLossUnbounded bool `handover:"-"`
 	// HasFlowRecords is set if a sample sums packets of unknown lengths, and may stand for any number of them. No
 	// further stage may then keep samples with equal probabilities. A summary does not encode it.
 	HasFlowRecords bool `handover:"-"`
@@ -83,7 +86,7 @@ func (t *Totals) BoundLostBytes() float64 {
 
 // IsDegraded reports whether the totals have loss, excess or an unconfirmed template, so that an answer with them is partial.
 func (t *Totals) IsDegraded() bool {
-	return t.HasLoss() || t.ExcessPackets > 0 || t.IsTemplateUnconfirmed
+	return t.HasLoss() || t.ExcessPackets > 0 || t.IsTemplateUnconfirmed || t.IsLossUnbounded
 }
 
 // Measurement is the result of one epoch in one direction, ready to be sealed.
@@ -125,6 +128,7 @@ func (m *Measurement) AddTotals(other Measurement) {
 	m.MaxDelaySeconds = max(m.MaxDelaySeconds, other.MaxDelaySeconds)
 	m.IsDelayExceeded = m.IsDelayExceeded || other.IsDelayExceeded
 	m.IsTemplateUnconfirmed = m.IsTemplateUnconfirmed || other.IsTemplateUnconfirmed
+	m.IsLossUnbounded = m.IsLossUnbounded || other.IsLossUnbounded
 	m.HasFlowRecords = m.HasFlowRecords || other.HasFlowRecords
 }
 

@@ -40,6 +40,8 @@ const (
 	flagDelay
 	// flagTemplateUnconfirmed needs feature version 4.
 	flagTemplateUnconfirmed
+	// flagLossUnbounded needs feature version 5.
+	flagLossUnbounded
 	flagLimit
 )
 
@@ -79,6 +81,7 @@ func (h *Header) appendDirection(data []byte) []byte {
 	setFlag(flagInterfaces, h.Interfaces != "" && h.Missing == "")
 	setFlag(flagDelay, h.MaxDelaySeconds != 0 && h.Missing == "")
 	setFlag(flagTemplateUnconfirmed, h.IsTemplateUnconfirmed && h.Missing == "")
+	setFlag(flagLossUnbounded, h.IsLossUnbounded && h.Missing == "")
 	setFlag(flagExcess, h.ExcessPackets != 0 && h.Missing == "")
 
 	data = appendUvarints(data, flags)
@@ -201,6 +204,7 @@ func readDirection(r *reader, h Header) Header {
 		h.MaxDelaySeconds, h.IsDelayExceeded = uint8(encoded>>1), encoded&1 != 0
 	}
 	h.IsTemplateUnconfirmed = flags&flagTemplateUnconfirmed != 0
+	h.IsLossUnbounded = flags&flagLossUnbounded != 0
 	h.HasFineLengths = flags&flagFineLengths != 0
 	if flags&flagInterfaces != 0 {
 		h.Interfaces = InterfaceList(r.readSection("interfaces", MaxBytes))
