@@ -2,12 +2,10 @@ package catalog
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"fmt"
 	"maps"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -39,8 +37,8 @@ type Join struct {
 	Loads []traffic.EpochLoad `json:"loads,omitempty"`
 	// LostEdgeID is the ID of an earlier join that a recovery has lost. The edge retains it if it is unused.
 	LostEdgeID traffic.EdgeID `json:"lost_edge_id,omitempty"`
-	// IsProved is set if the host has shown that it was an edge. That needs an activation, and so feature version 4.
-	IsProved bool `json:"is_proved,omitempty"`
+	// Receipt is set only by AttachReceipt.
+	Receipt *JoinReceipt `json:"receipt,omitempty"`
 }
 
 // LacksCredential reports whether the host could not store a credential, and asks only to be expected.
@@ -81,7 +79,7 @@ func (c *Catalog) findJoinedEdge(request Join) *Edge {
 
 // LacksJoin reports whether request has an authentic token, and tells of a host, or of an earlier start or an end, that the roster lacks.
 func (c *Catalog) LacksJoin(request Join) bool {
-	token, err := c.FindJoinToken(request.JoinTokenHash)
+	token, err := c.ResolveJoinToken(request)
 	return err == nil && !c.PrepareRefusal(request, token, "").IsEmpty()
 }
 
@@ -111,7 +109,7 @@ func (j Join) listDepartures(edge *Edge) []Departure {
 // PrepareJoin returns the change that enrolls the host at now, and counts it against its token in
 // the same step. A repeated request enrolls nothing, and succeeds even if the token is no longer usable.
 func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
-	token, err := c.FindJoinToken(request.JoinTokenHash)
+	token, err := c.ResolveJoinToken(request)
 	if err != nil {
 		return Change{}, err
 	}
@@ -123,7 +121,7 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	if request.LacksCredential() {
 		return Change{}, fmt.Errorf("%w: the host cannot store a credential in its data directory", ErrJoinRefused)
 	}
-	if err := token.CheckUsable(c.selectTokenTime(request, now)); err != nil {
+	if err := token.CheckUsable(now); err != nil && !c.provesLostJoin(request) {
 		return Change{}, err
 	}
 	if err := checkNewName(request.Name); err != nil {
@@ -139,6 +137,9 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	request.FirstEpoch = min(request.FirstEpoch, traffic.EpochAt(now.Add(traffic.ClockTolerance)))
 	change := c.prepareHost(request, token, Edge{Edge: traffic.Edge{Name: request.Name}, TokenHash: request.TokenHash})
 	change.UsedJoinToken = token.Name
+	if _, isListed := c.joinTokens[token.Name]; !isListed {
+		change.JoinTokens = []JoinToken{token}
+	}
 	c.replaceRefusal(request, &change)
 	// The edge does not know of the failed starts, and may declare that the host had no traffic
 	// before it counts. A declared start takes at most 5 s, and so can end in the epoch after its first.
@@ -148,25 +149,10 @@ func (c *Catalog) PrepareJoin(request Join, now time.Time) (Change, error) {
 	return change, nil
 }
 
-// selectTokenTime returns the time at which the join token of request must not have expired. A join that the last recovery has
-// lost was accepted after the backup, so its repetition passes an expiry since then. It passes no revocation or limit.
-func (c *Catalog) selectTokenTime(request Join, now time.Time) time.Time {
-	if lostTime := c.recoveries.FindActivation(FirstShard).LostEpoch.Start(); request.IsProved && lostTime.Before(now) {
-		return lostTime
-	}
-	return now
-}
-
-// VerifyEnrollmentProof reports whether Join.IsProved may be set for a request with tokenHash and proof.
-func (c *Catalog) VerifyEnrollmentProof(tokenHash, proof []byte) bool {
-	return c.recoveries.FindActivation(FirstShard).LostEpoch != 0 &&
-		hmac.Equal(proof, credential.ComputeEnrollmentProof(c.NewestSchema().HashSecret, tokenHash))
-}
-
 // prepareHost returns the change that adds edge with the dates of request and the limits of token.
 func (c *Catalog) prepareHost(request Join, token JoinToken, edge Edge) Change {
 	edge.ID = c.nextEdgeID
-	if edge.Refusal == nil && c.MayBeLost(request.LostEdgeID) {
+	if edge.Refusal == nil && (c.MayBeLost(request.LostEdgeID) || c.provesLostJoin(request)) {
 		edge.ID = request.LostEdgeID
 	}
 	edge.Region = token.Region
@@ -175,6 +161,10 @@ func (c *Catalog) prepareHost(request Join, token JoinToken, edge Edge) Change {
 	edge.FirstEpoch = request.FirstEpoch
 	edge.EndEpoch = noEndEpoch
 	change := Change{AddedEdges: []Edge{edge}, Departures: request.listDepartures(&edge)}
-	c.assignShards(change.AddedEdges, maps.Clone(c.regionShards))
-	return change
+	regionShards := maps.Clone(c.regionShards)
+	if _, isPlaced := regionShards[token.Region]; !isPlaced && request.Receipt != nil && token.Shard != nil {
+		regionShards[token.Region] = *token.Shard
+	}
+	c.assignShards(change.AddedEdges, regionShards)
+	return c.reserveLostIDs(change)
 }

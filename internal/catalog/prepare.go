@@ -249,3 +249,14 @@ func (c *Catalog) PrepareRegistration(described Shard) ([]Shard, error) {
 	}
 	return []Shard{described}, nil
 }
+
+// reserveLostIDs returns change with the reservation that a lost recovery had, if change repeats an
+// enrollment whose ID is above the present one. Other lost edges, which may be down, have the following IDs.
+func (c *Catalog) reserveLostIDs(change Change) Change {
+	for index, edge := range change.AddedEdges {
+		if edge.ID > c.nextEdgeID+traffic.EdgeID(index) {
+			change.NextEdgeID = max(change.NextEdgeID, edge.ID+lostIDCount)
+		}
+	}
+	return change
+}

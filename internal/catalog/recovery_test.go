@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -218,49 +217,5 @@ func TestAdoptedEdgeThatIsRemovedAgainIsAnUnknownCaller(t *testing.T) {
 		if c.IsUnknownCaller(id, c.Edge(id).TokenHash) != expected {
 			t.Errorf("IsUnknownCaller(%d) is %t", id, !expected)
 		}
-	}
-}
-
-func TestOnlyAProvedRepetitionPassesAnExpirySinceTheBackup(t *testing.T) {
-	const backupEpoch, currentEpoch = traffic.Epoch(15), traffic.Epoch(1000)
-	usable := JoinToken{Name: "fra", Region: "fra", TokenHash: []byte("join"), MaxJoinCount: 1, ExpiresAt: (backupEpoch + 5).Start()}
-	expired, revoked := usable, usable
-	expired.ExpiresAt, revoked.IsRevoked = backupEpoch.Start(), true
-	for name, test := range map[string]struct {
-		token                 JoinToken
-		secretOffset          uint64
-		isRestored, isAllowed bool
-	}{
-		"an expiry since the backup":  {usable, 0, true, true},
-		"a false proof":               {usable, 1, true, false},
-		"no restore":                  {usable, 0, false, false},
-		"an expiry before the backup": {expired, 0, true, false},
-		"a revocation":                {revoked, 0, true, false},
-	} {
-		c := newShardedCatalog(t)
-		applyChange(t, c, Change{JoinTokens: []JoinToken{test.token}})
-		if test.isRestored {
-			applyChange(t, c, prepareRecovery(t, c, backupEpoch, currentEpoch, 0))
-		}
-		request := Join{JoinTokenHash: usable.TokenHash, Name: "a", TokenHash: []byte("a"), FirstEpoch: backupEpoch + 1, LostEdgeID: 1}
-		request.IsProved = c.VerifyEnrollmentProof(request.TokenHash, credential.ComputeEnrollmentProof(c.NewestSchema().HashSecret+test.secretOffset, request.TokenHash))
-		if _, err := c.PrepareJoin(request, currentEpoch.Start()); (err == nil) != test.isAllowed {
-			t.Errorf("%s gives the error %v, expected isAllowed %t", name, err, test.isAllowed)
-		}
-	}
-}
-
-// The proof needs only the fleet's hash secret, which an edge that was removed before the backup has too.
-func TestKnownBugFormerEdgePassesAnExpiryWithoutALostJoin(t *testing.T) {
-	const backupEpoch, currentEpoch = traffic.Epoch(15), traffic.Epoch(1000)
-	token := JoinToken{Name: "fra", Region: "fra", TokenHash: []byte("join"), MaxJoinCount: 1, ExpiresAt: (backupEpoch + 5).Start()}
-	c := newShardedCatalog(t)
-	earlierSecret := c.NewestSchema().HashSecret
-	applyChange(t, c, Change{JoinTokens: []JoinToken{token}})
-	applyChange(t, c, prepareRecovery(t, c, backupEpoch, currentEpoch, 0))
-	request := Join{JoinTokenHash: token.TokenHash, Name: "a", TokenHash: []byte("never joined"), FirstEpoch: currentEpoch, LostEdgeID: 500}
-	request.IsProved = c.VerifyEnrollmentProof(request.TokenHash, credential.ComputeEnrollmentProof(earlierSecret, request.TokenHash))
-	if _, err := c.PrepareJoin(request, currentEpoch.Start()); err != nil {
-		t.Errorf("the join is refused with %v: expect that here, and delete the bug from docs/known-issues.md", err)
 	}
 }

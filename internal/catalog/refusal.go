@@ -126,7 +126,7 @@ func (c *Catalog) ReplaceRefusals(added []Edge) Change {
 			c.absorbRefusal(refused, &added[index], &change)
 		}
 	}
-	return change
+	return c.reserveLostIDs(change)
 }
 
 // absorbRefusal makes change erase the record of refused, and gives its epochs to edge, which change adds.

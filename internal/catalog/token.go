@@ -123,15 +123,24 @@ func (c *Catalog) PrepareJoinToken(requested JoinToken, now time.Time) ([]JoinTo
 		return nil, err
 	}
 	requested.FirstEpoch = traffic.EpochAt(now)
-	hosts, err := c.PlaceInLayers([]Edge{{Edge: traffic.Edge{Region: requested.Region}, Shard: AnyShard}}, []traffic.Layer{requested.Layer})
+	requested, err := c.placeJoinToken(requested)
 	if err != nil {
 		return nil, err
+	}
+	return []JoinToken{requested}, nil
+}
+
+// placeJoinToken returns token with the shard of its region, which it chooses for a new region.
+func (c *Catalog) placeJoinToken(token JoinToken) (JoinToken, error) {
+	hosts, err := c.PlaceInLayers([]Edge{{Edge: traffic.Edge{Region: token.Region}, Shard: AnyShard}}, []traffic.Layer{token.Layer})
+	if err != nil {
+		return JoinToken{}, err
 	}
 	if hosts[0].Shard == AnyShard {
 		c.assignShards(hosts, maps.Clone(c.regionShards))
 	}
-	requested.Shard = &hosts[0].Shard
-	return []JoinToken{requested}, nil
+	token.Shard = &hosts[0].Shard
+	return token, nil
 }
 
 func (c *Catalog) applyJoinTokens(change Change) {
@@ -146,7 +155,7 @@ func (c *Catalog) applyJoinTokens(change Change) {
 		}
 	}
 	if token, exists := c.joinTokens[change.UsedJoinToken]; exists {
-		token.JoinCount++
+		token.JoinCount = min(token.JoinCount+1, token.MaxJoinCount) // A receipt passes the limit.
 		c.joinTokens[token.Name] = token
 	}
 }

@@ -229,6 +229,7 @@ type secrets struct {
 	authority         []byte
 	serverTLS         *tls.Config
 	peerCredentials   credentials.TransportCredentials
+	signer            pki.Signer
 	certificateExpiry time.Time
 	// readToken, adminToken and proxySecrets have one in each line.
 	readToken, adminToken, proxySecrets string
@@ -260,7 +261,7 @@ func (c Config) loadSecrets() (*secrets, error) {
 	if err != nil {
 		return nil, err
 	}
-	loaded.peerCredentials = peer.BatchRecords(credentials.NewTLS(peerTLS))
+	loaded.peerCredentials, loaded.signer = peer.BatchRecords(credentials.NewTLS(peerTLS)), pki.NewSigner(peerTLS)
 	if loaded.certificateExpiry, err = pki.FindExpiry(identity); err != nil {
 		return nil, err
 	}

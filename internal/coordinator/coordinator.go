@@ -163,6 +163,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 	edges := ingest.NewServer(ingest.Config{
 		Shard:             config.Shard,
 		TLS:               secrets.serverTLS,
+		Signer:            secrets.signer,
 		Store:             self.Store,
 		Log:               self.Node,
 		Planner:           planner,

@@ -75,8 +75,8 @@ func TestLeavingHostRepeatsALostJoin(t *testing.T) {
 	})
 }
 
-// Nothing ends the record of the refused host. In return, its next start can deliver the spool.
-func TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused(t *testing.T) {
+// A host with a leaked token or a taken name is refused despite its receipt. An end would revoke the credential that its spool needs.
+func TestHostRetainsItsSpoolWhileItsRepeatedJoinIsRefused(t *testing.T) {
 	runHost(t, func(t *testing.T, h *joiningHost) {
 		h.loseJoin(time.Hour)
 		h.change(func() { h.roster.refusesJoins = true })
@@ -86,7 +86,7 @@ func TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused(t *testing.T) {
 		h.expectRepeatedJoin()
 		h.change(func() {
 			if h.roster.refusesJoins = false; err == nil || h.roster.lastJoin.GetHasEnded() {
-				t.Errorf("the leave returns %v after the request %v; if that has ended the host, the bug is gone", err, h.roster.lastJoin)
+				t.Errorf("the leave returns %v after the request %v, expected a failure and no end", err, h.roster.lastJoin)
 			}
 		})
 		h.start()

@@ -1,5 +1,7 @@
 # A host whose repeated join is refused stays missing after its shutdown
 
+[Receipts](r5-K4-J9-access-10-join-receipts.md) have since removed the refusal. The rest of this entry precedes them.
+
 Found by reading, and reproduced with a mock coordinator. It is open: commit 2e33fe7a fixed the leave, and was [reverted](#why-the-suspension-was-reverted). `TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused` is the expected failure, and the other tests named here are in that commit.
 
 **How it showed.** A restore loses a host's join, its token refuses the repetition, and the host then shuts down. The leave failed after 45 s, and the refused record had no end. Answers stayed partial until `fleet remove --as-of`. No count was wrong.

@@ -22,6 +22,6 @@ The reproduction always confirmed. Its adapted form first sets the map without c
 
 A restart of the sender during the outage still loses the entry: `TestKnownBugRestartLosesThePendingAuditEntryOfABackup`. That needs a replicated command on the sender's shard, which was not built.
 
-## access-10 is open
+## access-10
 
-Any former edge can compute the proof that lets a lost join pass its token's expiry. A fix needs a receipt for each join, which changes the edge protocol and the credential file, and edges of earlier releases have none. It was not built. `TestKnownBugFormerEdgePassesAnExpiryWithoutALostJoin` shows it.
+[Receipts](r5-K4-J9-access-10-join-receipts.md) fixed it later.

@@ -1210,11 +1210,10 @@ type JoinRequest struct {
 	Loads []*EpochLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
 	// The ID of an earlier join with this name and token_hash, which a recovery has lost. The edge retains it if no other has it.
 	LostEdgeId uint32 `protobuf:"varint,12,opt,name=lost_edge_id,json=lostEdgeId,proto3" json:"lost_edge_id,omitempty"`
-	// With lost_edge_id: the SHA-256 of the schema's hash_secret, in big-endian order, and token_hash. Only a host that
-	// has been an edge knows that secret. Its join token then need only have been usable at the time of the backup.
-	EnrollmentProof []byte `protobuf:"bytes,13,opt,name=enrollment_proof,json=enrollmentProof,proto3" json:"enrollment_proof,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With lost_edge_id, the receipt of that join. It passes every limit of the join token, which may then be absent, but no leak.
+	Receipt       []byte `protobuf:"bytes,14,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -1331,9 +1330,9 @@ func (x *JoinRequest) GetLostEdgeId() uint32 {
 	return 0
 }
 
-func (x *JoinRequest) GetEnrollmentProof() []byte {
+func (x *JoinRequest) GetReceipt() []byte {
 	if x != nil {
-		return x.EnrollmentProof
+		return x.Receipt
 	}
 	return nil
 }
@@ -1405,7 +1404,9 @@ type JoinResponse struct {
 	// The ingest addresses of the edge's shard.
 	CoordinatorAddresses []string `protobuf:"bytes,3,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
 	// The shard has stored a request with has_ended. The other fields are then empty.
-	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	HasEnded bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// From feature version 5, a signed statement of the enrollment. The host stores it, and keeps it secret.
+	Receipt       []byte `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1466,6 +1467,13 @@ func (x *JoinResponse) GetHasEnded() bool {
 		return x.HasEnded
 	}
 	return false
+}
+
+func (x *JoinResponse) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 type LeaveRequest struct {
@@ -2056,7 +2064,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"baseDigest\"K\n" +
 	"\x18FetchCustomerMapResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x19\n" +
-	"\bis_patch\x18\x02 \x01(\bR\aisPatch\"\xcf\x03\n" +
+	"\bis_patch\x18\x02 \x01(\bR\aisPatch\"\xc4\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"join_token\x18\x01 \x01(\tR\tjoinToken\x12\x12\n" +
@@ -2076,18 +2084,19 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	" \x01(\rR\rremovedEdgeId\x124\n" +
 	"\x05loads\x18\v \x03(\v2\x1e.sketchmon.ingest.v1.EpochLoadR\x05loads\x12 \n" +
 	"\flost_edge_id\x18\f \x01(\rR\n" +
-	"lostEdgeId\x12)\n" +
-	"\x10enrollment_proof\x18\r \x01(\fR\x0fenrollmentProof\"j\n" +
+	"lostEdgeId\x12\x18\n" +
+	"\areceipt\x18\x0e \x01(\fR\areceiptJ\x04\b\r\x10\x0e\"j\n" +
 	"\tEpochLoad\x12\x1b\n" +
 	"\tis_egress\x18\x01 \x01(\bR\bisEgress\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\x91\x01\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xab\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\aedge_id\x18\x01 \x01(\rR\x06edgeId\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x123\n" +
 	"\x15coordinator_addresses\x18\x03 \x03(\tR\x14coordinatorAddresses\x12\x1b\n" +
-	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\"-\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12\x18\n" +
+	"\areceipt\x18\x05 \x01(\fR\areceipt\"-\n" +
 	"\fLeaveRequest\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x01 \x01(\x03R\tlastEpoch\"\x0f\n" +

@@ -126,7 +126,7 @@ var rosterMutations = map[string][]testkit.Replacement{
 		{"catalog/change.go", "func(_ *Edge, epoch traffic.Epoch) bool {", "func(record *Edge, epoch traffic.Epoch) bool {"},
 	},
 	"a token does not place its region": {
-		{"catalog/token.go", "requested.Shard = &hosts[0].Shard", ""},
+		{"catalog/token.go", "token.Shard = &hosts[0].Shard", ""},
 	},
 	"a removed host does not join again": {
 		{"edge/rejoin.go", "for e.Join != nil && ctx.Err() == nil {", "for false {"},

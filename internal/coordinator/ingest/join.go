@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -20,12 +21,15 @@ import (
 // rosterTimeout limits a join or a leave. The edge repeats either.
 const rosterTimeout = 4 * time.Second
 
+// maxReceiptBytes keeps a request with a receipt within the limit of a unary method. It holds every label that JSON need not escape.
+const maxReceiptBytes = 15 << 10
+
 // Roster changes the roster for edges that join and leave. Each method is idempotent.
 type Roster interface {
 	// StoreJoin returns once this shard has stored the join, or its catalog has it. The roster changes later.
 	StoreJoin(context.Context, catalog.Join) error
-	// JoinEdge enrolls a host through the first shard, and returns the ingest addresses of its shard.
-	JoinEdge(context.Context, catalog.Join) (edge traffic.Edge, addresses []string, err error)
+	// JoinEdge enrolls a host through the first shard.
+	JoinEdge(context.Context, catalog.Join) (peercall.JoinReply, error)
 	// StoreDeparture returns once this shard has stored the departure. On any shard but the first, the roster changes later.
 	StoreDeparture(context.Context, catalog.Departure) error
 	// DeclareLabels replaces the labels that the named edge's configuration has in the catalog.
@@ -55,8 +59,11 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 	if len(join.TokenHash) != sha256.Size {
 		return nil, status.Errorf(codes.InvalidArgument, "token_hash has %d bytes, expected %d", len(join.TokenHash), sha256.Size)
 	}
-	join.IsProved = join.LostEdgeID != 0 && current.VerifyEnrollmentProof(join.TokenHash, request.GetEnrollmentProof())
-	token, tokenErr := current.FindJoinToken(join.JoinTokenHash)
+	// A receipt that does not verify, as after a replacement of the authority, leaves the decision to the token.
+	if receipt := new(catalog.JoinReceipt); join.LostEdgeID != 0 && s.config.Signer.VerifyStatement(request.GetReceipt(), receipt) == nil {
+		join = current.AttachReceipt(join, *receipt)
+	}
+	token, tokenErr := current.ResolveJoinToken(join)
 	join.FirstEpoch = token.DateJoin(catalog.JoinStart{
 		Epoch:      traffic.Epoch(request.GetFirstEpoch()),
 		Age:        time.Duration(min(request.GetAgeMilliseconds(), catalog.MaxJoinTokenLifetime.Milliseconds())) * time.Millisecond,
@@ -105,13 +112,19 @@ func (s *Server) Join(ctx context.Context, request *ingestpb.JoinRequest) (*inge
 	}
 	ctx, cancel = context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
-	edge, addresses, err := s.config.Roster.JoinEdge(ctx, join)
+	reply, err := s.config.Roster.JoinEdge(ctx, join)
 	if errors.Is(err, query.ErrUnavailable) || err != nil && ctx.Err() != nil {
 		return nil, status.Error(codes.Unavailable, errors.Join(refusal, err).Error())
 	} else if err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	return &ingestpb.JoinResponse{EdgeId: uint32(edge.ID), Region: edge.Region, CoordinatorAddresses: addresses}, nil
+	response := &ingestpb.JoinResponse{EdgeId: uint32(reply.ID), Region: reply.Region, CoordinatorAddresses: reply.Coordinators}
+	if reply.Receipt != nil {
+		if response.Receipt, err = s.config.Signer.SignStatement(reply.Receipt); len(response.Receipt) > maxReceiptBytes {
+			response.Receipt = nil
+		}
+	}
+	return response, err
 }
 
 // convertLoads ignores the elements beyond the number of directions.

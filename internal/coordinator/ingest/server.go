@@ -24,6 +24,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/relaylink"
+	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
@@ -61,6 +62,7 @@ type Planner interface {
 type Config struct {
 	Shard   int
 	TLS     *tls.Config
+	Signer  pki.Signer
 	Store   *store.Store
 	Log     Log
 	Planner Planner

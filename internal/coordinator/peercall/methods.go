@@ -38,7 +38,7 @@ var (
 	CommitRemoval             = newMethod(client.CommitRemoval, asChange[[]string](), asMessage[*emptypb.Empty]())
 	CommitDates               = newMethod(client.CommitDates, asChange[api.DateCorrection](), asMessage[*emptypb.Empty]())
 	CommitMove                = newMethod(client.CommitMove, asChange[api.RegionMove](), asJSON[[]api.Region]())
-	CommitJoin                = newMethod(client.CommitJoin, asJSON[catalog.Join](), asJSON[api.Enrollment]())
+	CommitJoin                = newMethod(client.CommitJoin, asJSON[catalog.Join](), asJSON[JoinReply]())
 	CommitDepartures          = newMethod(client.CommitDepartures, asJSON[[]catalog.Departure](), asMessage[*emptypb.Empty]())
 	CommitDelayedEnds         = newMethod(client.CommitDelayedEnds, asJSON[catalog.DelayedEnds](), asMessage[*emptypb.Empty]())
 	CommitJoinToken           = newMethod(client.CommitJoinToken, asJSON[catalog.JoinToken](), asJSON[api.CreatedJoinToken]())

@@ -3,6 +3,8 @@ package peercall
 import (
 	"encoding/json"
 
+	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -62,4 +64,11 @@ type InterfaceSelection struct {
 	Edge   string `json:"edge,omitempty"`
 	Label  string `json:"label,omitempty"`
 	Value  string `json:"value"`
+}
+
+// JoinReply is the reply of CommitJoin.
+type JoinReply struct {
+	api.Enrollment
+	// Receipt is nil before feature version 5.
+	Receipt *catalog.JoinReceipt `json:"receipt,omitempty"`
 }

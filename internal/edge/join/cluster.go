@@ -53,7 +53,7 @@ func (c Client) ArchiveCluster(statePatterns []string, configurationFileName str
 	if err := configfile.CreateDirectory(archive); err != nil {
 		return err
 	}
-	identityPatterns := []string{retiredFilePrefix + "*", failuresFileName, joinedStartFileName, credentialFileName, configurationFileName}
+	identityPatterns := []string{retiredFilePrefix + "*", failuresFileName, joinedStartFileName, receiptFileName, credentialFileName, configurationFileName}
 	for _, pattern := range slices.Concat(statePatterns, identityPatterns) {
 		names, err := fs.Glob(os.DirFS(c.Directory), pattern)
 		for _, name := range names {

@@ -31,6 +31,8 @@ const (
 	credentialFileName = "credential.yaml"
 	// joinedStartFileName holds the Start of the request that has led to the credential.
 	joinedStartFileName = "joined.yaml"
+	// receiptFileName holds the receipt in the reply to that request.
+	receiptFileName = "receipt"
 )
 
 // Client joins and leaves for one edge. The caller holds the lock of Directory.
@@ -66,9 +68,9 @@ type request struct {
 	EpochCount    uint32              `yaml:"epoch_count,omitempty"`
 	RemovedEdgeID traffic.EdgeID      `yaml:"removed_edge_id,omitempty"`
 	Loads         []traffic.EpochLoad `yaml:"loads,omitempty"`
-	// lostEdgeID and enrollmentProof are set only by RepeatJoin.
-	lostEdgeID      traffic.EdgeID
-	enrollmentProof []byte
+	// lost and receipt are set only by RepeatJoin.
+	lost    credential.Credential
+	receipt []byte
 }
 
 // LoadCredential returns the credential that Join has stored, or an error that wraps fs.ErrNotExist.
@@ -176,20 +178,30 @@ func (c Client) RepeatJoin(ctx context.Context, lost credential.Credential, star
 	if configfile.Load(filepath.Join(c.Directory, joinedStartFileName), &exact) == nil && exact.Epoch == lost.FirstEpoch && exact.BootID == start.BootID {
 		start = exact
 	}
-	pending := request{Name: lost.Edge, Token: lost.Token, Start: start, lostEdgeID: lost.EdgeID}
-	if hashSecret := c.readHashSecret(); hashSecret != 0 {
-		pending.enrollmentProof = credential.ComputeEnrollmentProof(hashSecret, pki.HashToken(lost.Token))
-	}
+	pending := request{Name: lost.Edge, Token: lost.Token, Start: start, lost: lost}
+	pending.receipt, _ = os.ReadFile(filepath.Join(c.Directory, receiptFileName)) // Without it, the join needs a usable token.
 	reply, token, err := c.sendRequest(ctx, &pending, false)
 	if reply == nil || traffic.EdgeID(reply.GetEdgeId()) == lost.EdgeID {
+		c.saveReceipt(reply)
 		return lost, err
 	}
 	return c.saveCredential(pending, reply, token)
 }
 
+// saveReceipt only logs a failure, since the edge can count without a receipt.
+func (c Client) saveReceipt(reply *ingestpb.JoinResponse) {
+	if len(reply.GetReceipt()) == 0 {
+		return
+	}
+	if err := configfile.WriteFile(filepath.Join(c.Directory, receiptFileName), reply.GetReceipt()); err != nil {
+		c.Logger.Error("store the receipt of the join", "error", err)
+	}
+}
+
 func (c Client) saveCredential(pending request, reply *ingestpb.JoinResponse, token credential.JoinToken) (credential.Credential, error) {
 	c.Logger.Info("joined", "name", pending.Name, "edge_id", reply.GetEdgeId(), "region", reply.GetRegion())
 	_ = configfile.Save(filepath.Join(c.Directory, joinedStartFileName), pending.Start) // Without it, RepeatJoin may date the host early.
+	c.saveReceipt(reply)
 	err := credential.Credential{
 		Edge:         pending.Name,
 		EdgeID:       traffic.EdgeID(reply.GetEdgeId()),
@@ -209,8 +221,10 @@ func (c Client) saveCredential(pending request, reply *ingestpb.JoinResponse, to
 // sendRequest retries until a coordinator accepts pending or ctx ends. It returns the token that it used last.
 // It replaces the Token of pending if an earlier call has enrolled an edge that was then removed. For RepeatJoin, the reply is then nil.
 func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool) (reply *ingestpb.JoinResponse, token credential.JoinToken, err error) {
-	if token, err = credential.LoadJoinToken(c.TokenFile); err != nil {
+	if token, err = credential.LoadJoinToken(c.TokenFile); err != nil && len(pending.receipt) == 0 {
 		return nil, token, err
+	} else if err != nil {
+		token = credential.JoinToken{Coordinators: pending.lost.Coordinators, Authority: pending.lost.Authority, ClusterID: pending.lost.ClusterID}
 	}
 	// The first call outlasts ctx, so that a host that stops at once is known too.
 	callContext := context.WithoutCancel(ctx)
@@ -229,8 +243,8 @@ func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool
 			HasEnded:        hasEnded,
 			EpochCount:      pending.EpochCount,
 			RemovedEdgeId:   uint32(pending.RemovedEdgeID),
-			LostEdgeId:      uint32(pending.lostEdgeID),
-			EnrollmentProof: pending.enrollmentProof,
+			LostEdgeId:      uint32(pending.lost.EdgeID),
+			Receipt:         pending.receipt,
 		}
 		for _, load := range pending.Loads {
 			message.Loads = append(message.Loads, &ingestpb.EpochLoad{IsEgress: load.Direction == traffic.Egress, PacketCount: load.PacketCount, ByteCount: load.ByteCount})
@@ -252,7 +266,7 @@ func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool
 		})
 		callContext = ctx
 		if err != nil && isRemoved.Load() && !hasEnded {
-			if pending.lostEdgeID != 0 {
+			if pending.lost.EdgeID != 0 {
 				return nil // An outdated coordinator has reported the loss. The others report the removal, with its date.
 			}
 			renewed := request{Name: pending.Name, Token: pki.NewToken(), Start: pending.Start}

@@ -45,7 +45,9 @@ const UnknownEpoch traffic.Epoch = 0
 // Retire ends the use of the stored credential, whose summaries up to lastEpoch are delivered.
 // The next Join enrolls a new edge, whether or not SendLeaves reaches a coordinator.
 func (c Client) Retire(lastEpoch traffic.Epoch) error {
-	_ = deleteFile(filepath.Join(c.Directory, joinedStartFileName)) // The next join replaces one that stays.
+	for _, name := range []string{joinedStartFileName, receiptFileName} {
+		_ = deleteFile(filepath.Join(c.Directory, name)) // The next join replaces one that stays.
+	}
 	return c.retireFile(credentialFileName, fmt.Sprint(int64(lastEpoch)))
 }
 

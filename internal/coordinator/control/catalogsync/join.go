@@ -7,13 +7,11 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
-	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // StoreJoin implements ingest.Roster.
@@ -29,18 +27,18 @@ func (s *Syncer) StoreJoin(ctx context.Context, request catalog.Join) error {
 }
 
 // JoinEdge implements ingest.Roster.
-func (s *Syncer) JoinEdge(ctx context.Context, request catalog.Join) (traffic.Edge, []string, error) {
+func (s *Syncer) JoinEdge(ctx context.Context, request catalog.Join) (peercall.JoinReply, error) {
 	if err := s.forwardFailedStarts(ctx, request); err != nil {
-		return traffic.Edge{}, nil, err
+		return peercall.JoinReply{}, err
 	}
-	enrollment, err := s.sendJoin(ctx, request)
+	reply, err := s.sendJoin(ctx, request)
 	if !errors.Is(err, query.ErrUnavailable) && s.shard != catalog.FirstShard {
 		_, _ = s.ReadCatalog(ctx) // The edge connects next. After a failure, MaintainCatalog copies the change.
 	}
-	return enrollment.Edge, enrollment.Coordinators, err
+	return reply, err
 }
 
-func (s *Syncer) sendJoin(ctx context.Context, request catalog.Join) (api.Enrollment, error) {
+func (s *Syncer) sendJoin(ctx context.Context, request catalog.Join) (peercall.JoinReply, error) {
 	return peercall.CommitJoin.Call(ctx, s.peers.CallShard(catalog.FirstShard), request)
 }
 
@@ -79,7 +77,7 @@ func (s *Syncer) forwardJoin(ctx context.Context, pending catalog.Join) error {
 }
 
 // CommitJoin serves peercall.CommitJoin. It commits a refusal before it returns it.
-func (a *Admin) CommitJoin(ctx context.Context, request catalog.Join) (api.Enrollment, error) {
+func (a *Admin) CommitJoin(ctx context.Context, request catalog.Join) (peercall.JoinReply, error) {
 	var refusal error
 	current, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (change catalog.Change, _ error) {
 		if change, refusal = current.PrepareJoin(request, a.clock.ReadClock()); refusal == nil && len(change.AddedEdges) > 0 {
@@ -87,15 +85,15 @@ func (a *Admin) CommitJoin(ctx context.Context, request catalog.Join) (api.Enrol
 		} else if refusal == nil {
 			return change, nil
 		}
-		if token, err := current.FindJoinToken(request.JoinTokenHash); err == nil {
+		if token, err := current.ResolveJoinToken(request); err == nil {
 			change = current.PrepareRefusal(request, token, refusal.Error())
 		}
 		return change, nil
 	})
 	if err != nil {
-		return api.Enrollment{}, err
+		return peercall.JoinReply{}, err
 	} else if refusal != nil {
-		return api.Enrollment{}, errortype.NewProblem(http.StatusForbidden, "%v", refusal)
+		return peercall.JoinReply{}, errortype.NewProblem(http.StatusForbidden, "%v", refusal)
 	}
-	return a.describeEnrollment(current, request.Name), nil
+	return peercall.JoinReply{Enrollment: a.describeEnrollment(current, request.Name), Receipt: current.IssueReceipt(request, a.clock.ReadClock())}, nil
 }

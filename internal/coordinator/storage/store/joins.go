@@ -46,7 +46,7 @@ type PendingJoin struct {
 // ListPendingJoins returns PendingJoins with their tokens. The roster may lack each host from its FirstEpoch onward.
 func (s *State) ListPendingJoins() (joins []PendingJoin) {
 	for _, join := range s.PendingJoins {
-		token, _ := s.Catalog.FindJoinToken(join.JoinTokenHash) // A join is pending only while its token is listed.
+		token, _ := s.Catalog.ResolveJoinToken(join) // A join is pending only while that succeeds.
 		joins = append(joins, PendingJoin{join, token.Name, token.Region})
 	}
 	return joins
