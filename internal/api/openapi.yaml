@@ -1126,6 +1126,7 @@ components:
         meets_target: {type: boolean}
         below_resolution: {type: boolean, description: Sampling or rounding alone can explain the estimate.}
         no_covered_edge: {type: boolean, description: "The count is 0, and every edge that can have the key is missing. The numbers then say nothing."}
+        upper_unknown: {type: boolean, description: "For a customer's token after a late customer map. `upper` lacks traffic that may be the customer's, and is no bound."}
         unknown_key: {type: boolean}
     RegionAnswer:
       type: object
@@ -1189,6 +1190,7 @@ components:
         load_unknown: {type: boolean, description: "`estimated_traffic_share` is a guess, or 0 because it cannot be estimated."}
         unknown_key: {type: boolean, description: "`key` is not in the customer map."}
         no_covered_edge: {type: boolean, description: As in a result.}
+        upper_unknown: {type: boolean, description: As in a result.}
         total: {type: number, description: "The traffic of the scope, without filters."}
         estimated_total: {type: number, description: "In a partial point, the traffic to which `estimated_traffic_share` refers."}
         results: {type: array, description: One for each of `keys`., items: {$ref: "#/components/schemas/Result"}}

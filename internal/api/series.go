@@ -101,10 +101,11 @@ type Point struct {
 	Lower    float64   `json:"lower"`
 	Upper    float64   `json:"upper"`
 	Partial  bool      `json:"partial"`
-	// IsBelowResolution, IsUnknown and HasNoCoveredEdge are as in query.Result.
+	// IsBelowResolution, IsUnknown, HasNoCoveredEdge and IsUpperUnknown are as in query.Result.
 	IsBelowResolution bool `json:"below_resolution,omitempty"`
 	IsUnknown         bool `json:"unknown_key,omitempty"`
 	HasNoCoveredEdge  bool `json:"no_covered_edge,omitempty"`
+	IsUpperUnknown    bool `json:"upper_unknown,omitempty"`
 	// ExpectedCount and CoveredCount count edge-epochs. The shares are as in query.Coverage,
 	// except that the share of traffic is 0 if it cannot be estimated, as with an unconfirmed roster.
 	ExpectedCount         int     `json:"expected_count"`
@@ -116,6 +117,8 @@ type Point struct {
 	IsRosterUnconfirmed bool `json:"roster_unconfirmed,omitempty"`
 	// IsLoadUnknown is as in query.Coverage, and is also set if the share of traffic cannot be estimated.
 	IsLoadUnknown bool `json:"load_unknown,omitempty"`
+	// HasConflict is query.Coverage.HasConflict.
+	HasConflict bool `json:"-"`
 	// Total is as in query.Answer. EstimatedTotal is as in query.Coverage, and is set only in a partial point.
 	Total          float64 `json:"total"`
 	EstimatedTotal float64 `json:"estimated_total,omitempty"`
@@ -358,9 +361,11 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 		EstimatedTrafficShare: trafficShare,
 		IsRosterUnconfirmed:   coverage.IsRosterUnconfirmed || answer.MayLackJoins,
 		IsLoadUnknown:         coverage.IsLoadUnknown || coverage.IsRosterUnconfirmed || len(coverage.UnmappedCustomers) > 0,
+		HasConflict:           coverage.HasConflict(),
 		IsBelowResolution:     result.IsBelowResolution,
 		IsUnknown:             result.IsUnknown,
 		HasNoCoveredEdge:      result.HasNoCoveredEdge,
+		IsUpperUnknown:        result.IsUpperUnknown,
 		Total:                 answer.Total,
 		EstimatedTotal:        estimatedTotal,
 		Results:               results,

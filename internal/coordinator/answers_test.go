@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"testing"
@@ -173,8 +174,8 @@ func TestConflictAfterTheRetentionMakesRangesPartial(t *testing.T) {
 			actual := answer.Coverage
 			if len(actual.Degraded) != 2 || actual.Degraded[0] != (query.Gap{Edge: "fra-1", Reason: traffic.ReasonIdentityConflict, LostPackets: 99, EpochCount: 1}) ||
 				answer.Results[0].Upper != answer.Results[0].Lower+2*99 ||
-				actual.CoveredEdgeEpochCount != 11 || !actual.IsLoadUnknown {
-				return fmt.Errorf("the coverage is %+v, expected 11 summaries, 2 conflicts and an unknown load", actual)
+				actual.CoveredEdgeEpochCount != 11 || actual.IsLoadUnknown || math.Abs(actual.EstimatedTrafficShare-110.0/(120+2*99)) > 1e-9 {
+				return fmt.Errorf("the coverage is %+v, expected 11 summaries, and 2 conflicts that lower the share", actual)
 			}
 			return nil
 		})

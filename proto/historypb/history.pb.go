@@ -755,6 +755,9 @@ type Header struct {
 	// As covered_packets and lost_packets. Tables of releases up to 2b44958 have neither.
 	CoveredBytes *float64 `protobuf:"fixed64,40,opt,name=covered_bytes,json=coveredBytes,proto3,oneof" json:"covered_bytes,omitempty"`
 	LostBytes    float64  `protobuf:"fixed64,41,opt,name=lost_bytes,json=lostBytes,proto3" json:"lost_bytes,omitempty"`
+	// The parts of those losses that a late customer map has left out.
+	ReassignedPackets float64 `protobuf:"fixed64,42,opt,name=reassigned_packets,json=reassignedPackets,proto3" json:"reassigned_packets,omitempty"`
+	ReassignedBytes   float64 `protobuf:"fixed64,43,opt,name=reassigned_bytes,json=reassignedBytes,proto3" json:"reassigned_bytes,omitempty"`
 	// The edge-epochs that are covered because the edge has no traffic in the direction.
 	ExemptCount uint32 `protobuf:"varint,12,opt,name=exempt_count,json=exemptCount,proto3" json:"exempt_count,omitempty"`
 	// The values of the watched keys, which are never rounded.
@@ -879,6 +882,20 @@ func (x *Header) GetLostBytes() float64 {
 	return 0
 }
 
+func (x *Header) GetReassignedPackets() float64 {
+	if x != nil {
+		return x.ReassignedPackets
+	}
+	return 0
+}
+
+func (x *Header) GetReassignedBytes() float64 {
+	if x != nil {
+		return x.ReassignedBytes
+	}
+	return 0
+}
+
 func (x *Header) GetExemptCount() uint32 {
 	if x != nil {
 		return x.ExemptCount
@@ -908,11 +925,13 @@ type Scope struct {
 	Total          float64                `protobuf:"fixed64,4,opt,name=total,proto3" json:"total,omitempty"`
 	IsTotalInexact bool                   `protobuf:"varint,5,opt,name=is_total_inexact,json=isTotalInexact,proto3" json:"is_total_inexact,omitempty"`
 	// Releases up to 2b44958 stored neither.
-	Undecided         float64 `protobuf:"fixed64,6,opt,name=undecided,proto3" json:"undecided,omitempty"`
-	UndecidedVariance float64 `protobuf:"fixed64,7,opt,name=undecided_variance,json=undecidedVariance,proto3" json:"undecided_variance,omitempty"`
-	Excess            float64 `protobuf:"fixed64,15,opt,name=excess,proto3" json:"excess,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Undecided          float64 `protobuf:"fixed64,6,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	UndecidedVariance  float64 `protobuf:"fixed64,7,opt,name=undecided_variance,json=undecidedVariance,proto3" json:"undecided_variance,omitempty"`
+	Reassigned         float64 `protobuf:"fixed64,8,opt,name=reassigned,proto3" json:"reassigned,omitempty"`
+	ReassignedVariance float64 `protobuf:"fixed64,9,opt,name=reassigned_variance,json=reassignedVariance,proto3" json:"reassigned_variance,omitempty"`
+	Excess             float64 `protobuf:"fixed64,15,opt,name=excess,proto3" json:"excess,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Scope) Reset() {
@@ -994,6 +1013,20 @@ func (x *Scope) GetUndecidedVariance() float64 {
 	return 0
 }
 
+func (x *Scope) GetReassigned() float64 {
+	if x != nil {
+		return x.Reassigned
+	}
+	return 0
+}
+
+func (x *Scope) GetReassignedVariance() float64 {
+	if x != nil {
+		return x.ReassignedVariance
+	}
+	return 0
+}
+
 func (x *Scope) GetExcess() float64 {
 	if x != nil {
 		return x.Excess
@@ -1071,10 +1104,12 @@ type Gap struct {
 	StatedReason     string `protobuf:"bytes,11,opt,name=stated_reason,json=statedReason,proto3" json:"stated_reason,omitempty"`
 	StatedEpochCount uint32 `protobuf:"varint,12,opt,name=stated_epoch_count,json=statedEpochCount,proto3" json:"stated_epoch_count,omitempty"`
 	// As in coverage.Gap.
-	Reasons       string `protobuf:"bytes,13,opt,name=reasons,proto3" json:"reasons,omitempty"`
-	ExcessPackets uint64 `protobuf:"varint,15,opt,name=excess_packets,json=excessPackets,proto3" json:"excess_packets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reasons           string `protobuf:"bytes,13,opt,name=reasons,proto3" json:"reasons,omitempty"`
+	ExcessPackets     uint64 `protobuf:"varint,15,opt,name=excess_packets,json=excessPackets,proto3" json:"excess_packets,omitempty"`
+	IsLossEstimated   bool   `protobuf:"varint,16,opt,name=is_loss_estimated,json=isLossEstimated,proto3" json:"is_loss_estimated,omitempty"`
+	UnreportedPackets uint64 `protobuf:"varint,17,opt,name=unreported_packets,json=unreportedPackets,proto3" json:"unreported_packets,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Gap) Reset() {
@@ -1205,6 +1240,20 @@ func (x *Gap) GetExcessPackets() uint64 {
 	return 0
 }
 
+func (x *Gap) GetIsLossEstimated() bool {
+	if x != nil {
+		return x.IsLossEstimated
+	}
+	return false
+}
+
+func (x *Gap) GetUnreportedPackets() uint64 {
+	if x != nil {
+		return x.UnreportedPackets
+	}
+	return 0
+}
+
 var File_historypb_history_proto protoreflect.FileDescriptor
 
 const file_historypb_history_proto_rawDesc = "" +
@@ -1283,7 +1332,7 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x13customer_map_digest\x18\x03 \x01(\x06R\x11customerMapDigest\x12+\n" +
 	"\x11amendment_version\x18\x04 \x01(\x04R\x10amendmentVersion\x12\x1d\n" +
 	"\n" +
-	"has_egress\x18\x05 \x01(\bR\thasEgress\"\xdf\x06\n" +
+	"has_egress\x18\x05 \x01(\bR\thasEgress\"\xb9\a\n" +
 	"\x06Header\x125\n" +
 	"\apackets\x18\x01 \x01(\v2\x1b.sketchmon.history.v1.ScopeR\apackets\x121\n" +
 	"\x05bytes\x18\x02 \x01(\v2\x1b.sketchmon.history.v1.ScopeR\x05bytes\x12=\n" +
@@ -1298,7 +1347,9 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\flost_packets\x18\v \x01(\x01H\x00R\vlostPackets\x88\x01\x01\x12(\n" +
 	"\rcovered_bytes\x18( \x01(\x01H\x01R\fcoveredBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"lost_bytes\x18) \x01(\x01R\tlostBytes\x12!\n" +
+	"lost_bytes\x18) \x01(\x01R\tlostBytes\x12-\n" +
+	"\x12reassigned_packets\x18* \x01(\x01R\x11reassignedPackets\x12)\n" +
+	"\x10reassigned_bytes\x18+ \x01(\x01R\x0freassignedBytes\x12!\n" +
 	"\fexempt_count\x18\f \x01(\rR\vexemptCount\x12%\n" +
 	"\x0ewatched_values\x18\n" +
 	" \x03(\x04R\rwatchedValues\x12]\n" +
@@ -1307,7 +1358,7 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x0f\n" +
 	"\r_lost_packetsB\x10\n" +
-	"\x0e_covered_bytes\"\xfd\x01\n" +
+	"\x0e_covered_bytes\"\xce\x02\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04loss\x18\x02 \x01(\x01R\x04loss\x12#\n" +
@@ -1315,11 +1366,15 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\x01R\x05total\x12(\n" +
 	"\x10is_total_inexact\x18\x05 \x01(\bR\x0eisTotalInexact\x12\x1c\n" +
 	"\tundecided\x18\x06 \x01(\x01R\tundecided\x12-\n" +
-	"\x12undecided_variance\x18\a \x01(\x01R\x11undecidedVariance\x12\x16\n" +
+	"\x12undecided_variance\x18\a \x01(\x01R\x11undecidedVariance\x12\x1e\n" +
+	"\n" +
+	"reassigned\x18\b \x01(\x01R\n" +
+	"reassigned\x12/\n" +
+	"\x13reassigned_variance\x18\t \x01(\x01R\x12reassignedVariance\x12\x16\n" +
 	"\x06excess\x18\x0f \x01(\x01R\x06excess\";\n" +
 	"\tThreshold\x12\x18\n" +
 	"\apackets\x18\x01 \x01(\x01R\apackets\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x01R\x05bytes\"\xe4\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x01R\x05bytes\"\xbf\x04\n" +
 	"\x03Gap\x12\x17\n" +
 	"\aedge_id\x18\x01 \x01(\rR\x06edgeId\x12\x12\n" +
 	"\x04edge\x18\x02 \x01(\tR\x04edge\x12\x16\n" +
@@ -1337,7 +1392,9 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\rstated_reason\x18\v \x01(\tR\fstatedReason\x12,\n" +
 	"\x12stated_epoch_count\x18\f \x01(\rR\x10statedEpochCount\x12\x18\n" +
 	"\areasons\x18\r \x01(\tR\areasons\x12%\n" +
-	"\x0eexcess_packets\x18\x0f \x01(\x04R\rexcessPacketsB0Z.github.com/rivermark/sketchmon/proto/historypbb\x06proto3"
+	"\x0eexcess_packets\x18\x0f \x01(\x04R\rexcessPackets\x12*\n" +
+	"\x11is_loss_estimated\x18\x10 \x01(\bR\x0fisLossEstimated\x12-\n" +
+	"\x12unreported_packets\x18\x11 \x01(\x04R\x11unreportedPacketsB0Z.github.com/rivermark/sketchmon/proto/historypbb\x06proto3"
 
 var (
 	file_historypb_history_proto_rawDescOnce sync.Once

@@ -655,7 +655,10 @@ type ShardReply struct {
 	CoveredBytes   float64   `protobuf:"fixed64,80,opt,name=covered_bytes,json=coveredBytes,proto3" json:"covered_bytes,omitempty"`
 	MissingBytes   float64   `protobuf:"fixed64,81,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
 	// The missing edge-epochs whose load is a guess, in packets and in bytes. Releases up to 2b44958 send none of these three.
-	UnknownLoadCounts     []int64 `protobuf:"varint,82,rep,packed,name=unknown_load_counts,json=unknownLoadCounts,proto3" json:"unknown_load_counts,omitempty"`
+	UnknownLoadCounts []int64 `protobuf:"varint,82,rep,packed,name=unknown_load_counts,json=unknownLoadCounts,proto3" json:"unknown_load_counts,omitempty"`
+	// The parts of missing_packets and missing_bytes that a late customer map has left out.
+	ReassignedPackets     float64 `protobuf:"fixed64,83,opt,name=reassigned_packets,json=reassignedPackets,proto3" json:"reassigned_packets,omitempty"`
+	ReassignedBytes       float64 `protobuf:"fixed64,84,opt,name=reassigned_bytes,json=reassignedBytes,proto3" json:"reassigned_bytes,omitempty"`
 	MissingCount          int64   `protobuf:"varint,8,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	EdgeEpochCount        int64   `protobuf:"varint,40,opt,name=edge_epoch_count,json=edgeEpochCount,proto3" json:"edge_epoch_count,omitempty"`
 	MissingEdgeEpochCount int64   `protobuf:"varint,41,opt,name=missing_edge_epoch_count,json=missingEdgeEpochCount,proto3" json:"missing_edge_epoch_count,omitempty"`
@@ -796,6 +799,20 @@ func (x *ShardReply) GetUnknownLoadCounts() []int64 {
 		return x.UnknownLoadCounts
 	}
 	return nil
+}
+
+func (x *ShardReply) GetReassignedPackets() float64 {
+	if x != nil {
+		return x.ReassignedPackets
+	}
+	return 0
+}
+
+func (x *ShardReply) GetReassignedBytes() float64 {
+	if x != nil {
+		return x.ReassignedBytes
+	}
+	return 0
 }
 
 func (x *ShardReply) GetMissingCount() int64 {
@@ -1228,17 +1245,19 @@ func (x *Tuple) GetIsIpv6() []bool {
 
 // GapRun is consecutive values of coverage.Gap that differ only in the edge.
 type GapRun struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Edges            []string               `protobuf:"bytes,1,rep,name=edges,proto3" json:"edges,omitempty"`
-	Reason           string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	LostPackets      uint64                 `protobuf:"varint,3,opt,name=lost_packets,json=lostPackets,proto3" json:"lost_packets,omitempty"`
-	LostSamples      uint64                 `protobuf:"varint,4,opt,name=lost_samples,json=lostSamples,proto3" json:"lost_samples,omitempty"`
-	EpochCount       int64                  `protobuf:"varint,5,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
-	ExcessPackets    uint64                 `protobuf:"varint,15,opt,name=excess_packets,json=excessPackets,proto3" json:"excess_packets,omitempty"`
-	UnsampledPackets uint64                 `protobuf:"varint,6,opt,name=unsampled_packets,json=unsampledPackets,proto3" json:"unsampled_packets,omitempty"`
-	Reasons          string                 `protobuf:"bytes,7,opt,name=reasons,proto3" json:"reasons,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Edges             []string               `protobuf:"bytes,1,rep,name=edges,proto3" json:"edges,omitempty"`
+	Reason            string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	LostPackets       uint64                 `protobuf:"varint,3,opt,name=lost_packets,json=lostPackets,proto3" json:"lost_packets,omitempty"`
+	LostSamples       uint64                 `protobuf:"varint,4,opt,name=lost_samples,json=lostSamples,proto3" json:"lost_samples,omitempty"`
+	EpochCount        int64                  `protobuf:"varint,5,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
+	ExcessPackets     uint64                 `protobuf:"varint,15,opt,name=excess_packets,json=excessPackets,proto3" json:"excess_packets,omitempty"`
+	UnsampledPackets  uint64                 `protobuf:"varint,6,opt,name=unsampled_packets,json=unsampledPackets,proto3" json:"unsampled_packets,omitempty"`
+	Reasons           string                 `protobuf:"bytes,7,opt,name=reasons,proto3" json:"reasons,omitempty"`
+	IsLossEstimated   bool                   `protobuf:"varint,8,opt,name=is_loss_estimated,json=isLossEstimated,proto3" json:"is_loss_estimated,omitempty"`
+	UnreportedPackets uint64                 `protobuf:"varint,9,opt,name=unreported_packets,json=unreportedPackets,proto3" json:"unreported_packets,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GapRun) Reset() {
@@ -1327,6 +1346,20 @@ func (x *GapRun) GetReasons() string {
 	return ""
 }
 
+func (x *GapRun) GetIsLossEstimated() bool {
+	if x != nil {
+		return x.IsLossEstimated
+	}
+	return false
+}
+
+func (x *GapRun) GetUnreportedPackets() uint64 {
+	if x != nil {
+		return x.UnreportedPackets
+	}
+	return 0
+}
+
 // ScopeRun is the interval.Scope of row_count consecutive rows.
 type ScopeRun struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1348,6 +1381,8 @@ type ScopeRun struct {
 	SplitLossVariance    float64                `protobuf:"fixed64,16,opt,name=split_loss_variance,json=splitLossVariance,proto3" json:"split_loss_variance,omitempty"`
 	CutOff               float64                `protobuf:"fixed64,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	CutOffVariance       float64                `protobuf:"fixed64,18,opt,name=cut_off_variance,json=cutOffVariance,proto3" json:"cut_off_variance,omitempty"`
+	Reassigned           float64                `protobuf:"fixed64,19,opt,name=reassigned,proto3" json:"reassigned,omitempty"`
+	ReassignedVariance   float64                `protobuf:"fixed64,20,opt,name=reassigned_variance,json=reassignedVariance,proto3" json:"reassigned_variance,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1508,6 +1543,20 @@ func (x *ScopeRun) GetCutOffVariance() float64 {
 	return 0
 }
 
+func (x *ScopeRun) GetReassigned() float64 {
+	if x != nil {
+		return x.Reassigned
+	}
+	return 0
+}
+
+func (x *ScopeRun) GetReassignedVariance() float64 {
+	if x != nil {
+		return x.ReassignedVariance
+	}
+	return 0
+}
+
 var File_querypb_query_proto protoreflect.FileDescriptor
 
 const file_querypb_query_proto_rawDesc = "" +
@@ -1584,7 +1633,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"last_value\x18\x05 \x01(\x04R\tlastValue\x12'\n" +
 	"\x10is_row_per_group\x18\x06 \x01(\bR\risRowPerGroup\x12$\n" +
 	"\x0eipv4_host_bits\x18\a \x01(\rR\fipv4HostBits\x12$\n" +
-	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\xbe\r\n" +
+	"\x0eipv6_host_bits\x18\b \x01(\rR\fipv6HostBits\"\x98\x0e\n" +
 	"\n" +
 	"ShardReply\x12#\n" +
 	"\ris_mismatched\x18\x01 \x01(\bR\fisMismatched\x12\x1d\n" +
@@ -1599,7 +1648,9 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\x0fmissing_packets\x18\a \x01(\x01R\x0emissingPackets\x12#\n" +
 	"\rcovered_bytes\x18P \x01(\x01R\fcoveredBytes\x12#\n" +
 	"\rmissing_bytes\x18Q \x01(\x01R\fmissingBytes\x12.\n" +
-	"\x13unknown_load_counts\x18R \x03(\x03R\x11unknownLoadCounts\x12#\n" +
+	"\x13unknown_load_counts\x18R \x03(\x03R\x11unknownLoadCounts\x12-\n" +
+	"\x12reassigned_packets\x18S \x01(\x01R\x11reassignedPackets\x12)\n" +
+	"\x10reassigned_bytes\x18T \x01(\x01R\x0freassignedBytes\x12#\n" +
 	"\rmissing_count\x18\b \x01(\x03R\fmissingCount\x12(\n" +
 	"\x10edge_epoch_count\x18( \x01(\x03R\x0eedgeEpochCount\x127\n" +
 	"\x18missing_edge_epoch_count\x18) \x01(\x03R\x15missingEdgeEpochCount\x12\x14\n" +
@@ -1660,7 +1711,7 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\x05Tuple\x12\x12\n" +
 	"\x04high\x18\x01 \x03(\x04R\x04high\x12\x10\n" +
 	"\x03low\x18\x02 \x03(\x04R\x03low\x12\x17\n" +
-	"\ais_ipv6\x18\x03 \x03(\bR\x06isIpv6\"\x8b\x02\n" +
+	"\ais_ipv6\x18\x03 \x03(\bR\x06isIpv6\"\xe6\x02\n" +
 	"\x06GapRun\x12\x14\n" +
 	"\x05edges\x18\x01 \x03(\tR\x05edges\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
@@ -1670,7 +1721,9 @@ const file_querypb_query_proto_rawDesc = "" +
 	"epochCount\x12%\n" +
 	"\x0eexcess_packets\x18\x0f \x01(\x04R\rexcessPackets\x12+\n" +
 	"\x11unsampled_packets\x18\x06 \x01(\x04R\x10unsampledPackets\x12\x18\n" +
-	"\areasons\x18\a \x01(\tR\areasons\"\xfa\x04\n" +
+	"\areasons\x18\a \x01(\tR\areasons\x12*\n" +
+	"\x11is_loss_estimated\x18\b \x01(\bR\x0fisLossEstimated\x12-\n" +
+	"\x12unreported_packets\x18\t \x01(\x04R\x11unreportedPackets\"\xcb\x05\n" +
 	"\bScopeRun\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
@@ -1691,7 +1744,11 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\x06excess\x18\x0f \x01(\x01R\x06excess\x12.\n" +
 	"\x13split_loss_variance\x18\x10 \x01(\x01R\x11splitLossVariance\x12\x17\n" +
 	"\acut_off\x18\x11 \x01(\x01R\x06cutOff\x12(\n" +
-	"\x10cut_off_variance\x18\x12 \x01(\x01R\x0ecutOffVarianceB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
+	"\x10cut_off_variance\x18\x12 \x01(\x01R\x0ecutOffVariance\x12\x1e\n" +
+	"\n" +
+	"reassigned\x18\x13 \x01(\x01R\n" +
+	"reassigned\x12/\n" +
+	"\x13reassigned_variance\x18\x14 \x01(\x01R\x12reassignedVarianceB.Z,github.com/rivermark/sketchmon/proto/querypbb\x06proto3"
 
 var (
 	file_querypb_query_proto_rawDescOnce sync.Once

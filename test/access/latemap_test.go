@@ -1,9 +1,13 @@
 package access_test
 
 import (
+	"bytes"
+	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"net/netip"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,6 +77,12 @@ func TestCustomerTokenReadsNoOtherTrafficUnderALateMap(t *testing.T) {
 			if upper := answer.Results[0].Upper; name == "gaining" && upper < otherPackets {
 				t.Errorf("the operator's upper bound of %s is %g, expected at least %d", name, upper, otherPackets)
 			}
+			_, body := f.call("GET", api.BasePath+"/export/steps?format=csv&measure=packets&"+period)
+			records, err := csv.NewReader(bytes.NewReader(body)).ReadAll()
+			testkit.RequireNoError(t, err)
+			if upper := records[1][slices.Index(records[0], "upper")]; (upper == "") != (name == "gaining") {
+				t.Errorf("the CSV of %s has the upper bound %q, expected an empty one only for gaining", name, upper)
+			}
 			for _, target := range []string{
 				"count?dimension=customer&key=" + name + "&" + period,
 				fmt.Sprintf("count?dimension=customer&key=%s&epoch=%d", name, traffic.EpochAt(end)-1),
@@ -85,8 +95,12 @@ func TestCustomerTokenReadsNoOtherTrafficUnderALateMap(t *testing.T) {
 				var reply map[string]any
 				testkit.RequireNoError(t, json.Unmarshal(body, &reply))
 				// The limit is above its own packets in 5 minutes, and below those of hidden-corp in one second.
-				if isPartial := name != "unchanged"; reply["partial"] != isPartial || findLargestNumber(reply) > otherPackets/12 {
+				if isPartial := name == "gaining"; reply["partial"] != isPartial || findLargestNumber(reply) > otherPackets/12 {
 					t.Errorf("%s gives %s the reply %s, expected partial=%t and only its own traffic", target, name, body, isPartial)
+				}
+				// A percentile has no upper bound of a step, and takes the step as a gap.
+				if isMarked := strings.Contains(string(body), `"upper_unknown":true`); isMarked != (name == "gaining" && !strings.HasPrefix(target, "percentile")) {
+					t.Errorf("%s gives %s the reply %s, expected upper_unknown=%t", target, name, body, !isMarked)
 				}
 			}
 		}

@@ -213,6 +213,7 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 		reassigned := m.sumKey(s, filter(edgeEpochs, func(e edgeEpoch) bool {
 			return answer.Partial && slices.ContainsFunc(edgeEpochs, func(other edgeEpoch) bool { return other.host == e.host && hasStaleMap(other) })
 		}), "")
+		misattributed, minUnreported, maxUnreported := m.sumMisattributed(s, edgeEpochs, answer), 0.0, 0.0
 		for _, gap := range coverage.Degraded {
 			// The refused summaries of a clone are uncounted traffic. Their packets have the edge's mean length.
 			s.edge = getHostName(gap)
@@ -220,13 +221,43 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 			if packets.measure = traffic.Packets; gap.LostPackets > 0 {
 				total += float64(gap.LostPackets) * m.sumKey(s, own, "") / m.sumKey(packets, own, "")
 			}
+			// A clone without counts is taken to be as busy as the edge. The gap does not state which epochs had one.
+			if epochCount, exists := gap.CountReasons()[traffic.ReasonIdentityConflict]; exists {
+				unreported := draw{filter(own, isCountable), max(epochCount, 1), max(epochCount, 1)}
+				if gap.LostPackets > 0 {
+					unreported.minCount, unreported.maxCount = 0, unreported.maxCount-1
+				}
+				lower, upper := m.boundKey(s, []draw{unreported}, "")
+				minUnreported, maxUnreported = minUnreported+lower, maxUnreported+upper
+			}
 		}
-		lowest, highest := (answer.Total-reassigned)/total, answer.Total/total
+		lowest, highest := (answer.Total-reassigned)/(total+maxUnreported), (answer.Total-misattributed)/(total+minUnreported)
 		if share := coverage.EstimatedTrafficShare; share < lowest-maxShareError || share > highest+maxShareError {
 			return fmt.Errorf("the estimated traffic share is %.3f, expected about %.3f to %.3f", share, lowest, highest)
 		}
 	}
 	return nil
+}
+
+// sumMisattributed returns the traffic that the covered edges have counted for another customer than its owner.
+// It is 0 unless answer has a result for such a customer.
+func (m *model) sumMisattributed(s selection, edgeEpochs []edgeEpoch, answer *query.Answer) (sum float64) {
+	isRequested := false
+	for _, e := range filter(edgeEpochs, hasStaleMap) {
+		if !e.isRequired || !hasID(answer.Coverage.CoveredIDs, e.host.id) || s.region != "" && s.region != e.host.findAssignment(e.epoch).region {
+			continue
+		}
+		e.flows = filter(e.flows, func(f flow) bool {
+			names := []string{f.formatKey(s.dimension, e.staleMap), f.formatKey(s.dimension, m.findCustomerMap(e.epoch))}
+			isRequested = isRequested || names[0] != names[1] && slices.ContainsFunc(answer.Results, func(r query.Result) bool { return slices.Contains(names, r.Key) })
+			return names[0] != names[1]
+		})
+		sum += m.countKey(s, e, "")
+	}
+	if !isRequested {
+		return 0
+	}
+	return sum
 }
 
 // isGapPredictable reports whether every missing edge has traffic throughout, and had delivered such an epoch shortly before.

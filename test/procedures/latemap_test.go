@@ -1,30 +1,40 @@
 package procedures
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/testcluster"
 )
 
-// Only an operator gets these bounds. Once a late map no longer widens those of an unchanged
-// customer, expect an upper bound equal to the estimate, and delete the known issue.
-func TestKnownBugLateMapAddsOtherTrafficToTheBoundOfASharedAddress(t *testing.T) {
+// The late map moves an address from bolt to acme. cask is unchanged, and has one port of an address.
+func TestLateMapLeavesTheBoundsAndTheShareOfAnUnchangedCustomer(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		const rows = "prefix,customer,port\n192.0.2.0/32,acme,\n198.51.100.1/32,cask,443\n198.51.100.1/32,dune,80\n"
 		w := &world{t: t, hosts: map[string]*testcluster.Host{}, Cluster: testcluster.Start(t, testcluster.Options{})}
 		must(w.Admin().SetCustomers(t.Context(), []byte(rows+"192.0.2.1/32,bolt,\n192.0.2.9/32,bolt,\n")))
 		w.startHost("a", "ams", 0, nil)
+		w.startHost("b", "fra", 0, nil)
 		time.Sleep(30 * time.Second)
-		boltPackets := w.query("dimension=customer&key=bolt").Results[0].Estimate
 		period := w.runOutage(func() {
 			w.hosts["a"].SetCutOff(true)
+			w.hosts["b"].Stop()
 			must(w.Admin().SetCustomers(t.Context(), []byte(rows+"192.0.2.1/32,bolt,\n192.0.2.9/32,acme,\n")))
 		}, func() { w.hosts["a"].SetCutOff(false) })
-		answer := w.query("dimension=customer&key=cask" + period)
-		if result := answer.Results[0]; answer.Partial || result.Estimate != 0 || boltPackets == 0 || result.Upper < 6*boltPackets {
-			t.Errorf("cask has %+v with partial=%t, and bolt %g packets in each of 6 epochs; if the upper bound lacks those, the bug is gone", result, answer.Partial, boltPackets)
+		answer := w.query("dimension=customer&key=cask&region=ams" + period)
+		if result := answer.Results[0]; answer.Partial || result.Upper != 0 {
+			t.Errorf("cask has %+v with partial=%t, expected a complete and exact 0", result, answer.Partial)
+		}
+		readShare := func(parameters string) float64 { return w.query(parameters + period).Coverage.EstimatedTrafficShare }
+		// Only the stopped edge is missing from the answers about cask and about ports.
+		expected := readShare("dimension=dst_port")
+		if actual := readShare("dimension=customer&key=cask"); math.Abs(actual-expected) > 1e-9 {
+			t.Errorf("the share of cask is %g, expected %g", actual, expected)
+		}
+		if actual := readShare("dimension=customer&key=acme"); actual >= expected {
+			t.Errorf("the share of acme is %g, expected less than %g", actual, expected)
 		}
 	})
 }

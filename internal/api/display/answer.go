@@ -73,12 +73,12 @@ func (d *Document) addAnswer(answer *query.Answer, filteredTotal float64, now ti
 		// Without a target, there is no verdict.
 		meetsTarget := chooseText(answer.Target != nil, fmt.Sprint(result.MeetsTarget))
 		isUncovered := result.HasNoCoveredEdge
-		addRecord(append([]any{result.Key}, blankCells(isUncovered, result.Estimate, result.Lower, result.Upper, meetsTarget)...),
+		addRecord(append([]any{result.Key}, blankCells(isUncovered, result.Estimate, result.Lower, blankUpper(result), meetsTarget)...),
 			scope, isPartial, coveredCount, expectedCount, result.IsBelowResolution, result.IsUnknown)
 		if format != Table {
 			return
 		}
-		cells := append(formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(answer.Measure, answer.Start, answer.End), isPartial),
+		cells := append(formatResult(result, computeRateFactor(answer.Measure, answer.Start, answer.End), isPartial),
 			formatShare(result, answer, filteredTotal), humanize.Commaf(result.Estimate))
 		rows = append(rows, slices.Concat([]string{label}, dashCells(isUncovered, cells...), []string{note}))
 	}
@@ -117,6 +117,18 @@ const uncoveredKeyNote = "unknown: no covered edge"
 func blankCells(isUnknown bool, cells ...any) []any {
 	if isUnknown {
 		return slices.Repeat([]any{""}, len(cells))
+	}
+	return cells
+}
+
+// blankUpper returns the cell of the upper bound of result.
+func blankUpper(result query.Result) any { return blankCells(result.IsUpperUnknown, result.Upper)[0] }
+
+// formatResult is formatInterval for a result whose upper bound may be unknown.
+func formatResult(result query.Result, factor float64, isPartial bool) []string {
+	cells := formatInterval(result.Estimate, result.Lower, result.Upper, factor, isPartial)
+	if result.IsUpperUnknown {
+		cells[2], cells[3] = "unknown", "-"
 	}
 	return cells
 }

@@ -46,10 +46,10 @@ func NewSeries(series api.Series) *Document {
 			lacksTotal := point.CoveredCount == 0 && point.Partial && !series.IsRestricted
 			isUncovered := lacksTotal || result.HasNoCoveredEdge
 			d.addRecord(slices.Concat([]any{point.Start.Format(time.RFC3339), point.End.Format(time.RFC3339)},
-				blankCells(isUncovered, result.Estimate, result.Lower, result.Upper),
+				blankCells(isUncovered, result.Estimate, result.Lower, blankUpper(result)),
 				[]any{point.Partial, point.CoveredCount, point.ExpectedCount, series.Direction, result.Key, series.Dimension, series.Measure}, blankCells(lacksTotal, point.Total),
 				[]any{result.IsBelowResolution, point.EdgeEpochShare, point.EstimatedTrafficShare, uncovered, point.IsLoadUnknown, result.IsUnknown})...)
-			cells := dashCells(isUncovered, formatInterval(result.Estimate, result.Lower, result.Upper, computeRateFactor(series.Measure, point.Start, point.End), point.Partial)...)
+			cells := dashCells(isUncovered, formatResult(result, computeRateFactor(series.Measure, point.Start, point.End), point.Partial)...)
 			note := cmp.Or(chooseText(result.IsUnknown, unknownKeyNote), chooseText(point.Partial && series.IsRestricted, "PARTIAL"),
 				chooseText(point.Partial, fmt.Sprintf("PARTIAL: %s of %s summaries%s", formatCount(point.CoveredCount), formatCount(point.ExpectedCount),
 					chooseText(point.IsRosterUnconfirmed, ", roster unconfirmed"))),
@@ -73,5 +73,6 @@ func listPointResults(series *api.Series, point *api.Point) []query.Result {
 		IsBelowResolution: point.IsBelowResolution,
 		IsUnknown:         point.IsUnknown,
 		HasNoCoveredEdge:  point.HasNoCoveredEdge,
+		IsUpperUnknown:    point.IsUpperUnknown,
 	}}
 }

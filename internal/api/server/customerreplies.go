@@ -26,7 +26,9 @@ func restrictShare(isPartial bool) float64 {
 func restrictResults(results []query.Result) []query.Result {
 	restricted := make([]query.Result, len(results))
 	for index, r := range results {
-		restricted[index] = query.Result{Key: r.Key, Name: r.Name, Estimate: r.Estimate, Lower: r.Lower, Upper: r.Upper, IsBelowResolution: r.IsBelowResolution, IsUnknown: r.IsUnknown}
+		restricted[index] = query.Result{
+			Key: r.Key, Name: r.Name, Estimate: r.Estimate, Lower: r.Lower, Upper: r.Upper, IsBelowResolution: r.IsBelowResolution, IsUnknown: r.IsUnknown, IsUpperUnknown: r.IsUpperUnknown,
+		}
 	}
 	return restricted
 }
@@ -67,7 +69,7 @@ func restrictSeries(ctx context.Context, s api.Series) api.Series {
 		if p.CoveredCount > 0 || !p.Partial {
 			restricted.Points = append(restricted.Points, api.Point{
 				Start: p.Start, End: p.End, Estimate: p.Estimate, Lower: p.Lower, Upper: p.Upper, Partial: p.Partial, IsBelowResolution: p.IsBelowResolution, IsUnknown: p.IsUnknown,
-				EdgeEpochShare: restrictShare(p.Partial), EstimatedTrafficShare: restrictShare(p.Partial), Results: restrictResults(p.Results),
+				EdgeEpochShare: restrictShare(p.Partial), EstimatedTrafficShare: restrictShare(p.Partial), Results: restrictResults(p.Results), IsUpperUnknown: p.IsUpperUnknown,
 			})
 		}
 	}

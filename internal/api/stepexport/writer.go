@@ -63,7 +63,10 @@ type Row struct {
 func (r *Row) appendCells(cells []string) []string {
 	key, counts := "", [3]string{}
 	if r.Key != nil {
-		key, counts = csvtable.EscapeFormula(*r.Key), [3]string{formatInteger(*r.Estimate), formatInteger(*r.Lower), formatInteger(*r.Upper)}
+		key, counts = csvtable.EscapeFormula(*r.Key), [3]string{formatInteger(*r.Estimate), formatInteger(*r.Lower)}
+	}
+	if r.Upper != nil {
+		counts[2] = formatInteger(*r.Upper)
 	}
 	return append(cells, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339), key, csvtable.EscapeFormula(r.Name), counts[0], counts[1], counts[2],
 		strconv.FormatBool(r.IsBelowResolution), r.Dimension, r.Unit, r.Direction, r.Source, formatInteger(r.Total), formatInteger(r.MaxOmittedEstimate),
@@ -92,6 +95,9 @@ func listRows(step *Step) []Row {
 		*row = common
 		row.Key, row.Name, row.IsBelowResolution = &result.Key, result.Name, result.IsBelowResolution
 		row.Estimate, row.Lower, row.Upper = new(int64(result.Estimate)), new(int64(result.Lower)), new(int64(result.Upper))
+		if result.IsUpperUnknown {
+			row.Upper = nil
+		}
 	}
 	rows[0].CoveredIDs = step.CoveredIDs
 	return rows

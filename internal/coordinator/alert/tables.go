@@ -189,7 +189,8 @@ func (q ruleQuerier) readScopeTotal(ctx context.Context, epoch traffic.Epoch) fl
 func (q ruleQuerier) readEdgeLoad(ctx context.Context, edge string, epoch traffic.Epoch) float64 {
 	answer, err := q.queryEdgeTotal(ctx, edge, epoch)
 	// The load of an edge with any other gap can be from a part of an epoch.
-	if err != nil || answer.Coverage.IsLoadUnknown || slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason != traffic.ReasonNoSummary }) {
+	if err != nil || answer.Coverage.IsLoadUnknown || answer.Coverage.HasConflict() ||
+		slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason != traffic.ReasonNoSummary }) {
 		return math.Inf(1)
 	}
 	return cmp.Or(max(answer.Total, answer.Coverage.EstimatedTotal), math.Inf(1))

@@ -102,7 +102,7 @@ func (r *Report) addConflict(report Report) bool {
 // Describe returns what the edge has counted in direction.
 func (r *Report) Describe(direction traffic.Direction) coverage.Source {
 	source := coverage.Describe(r.Summary, direction)
-	source.IsConflicted = r.IsConflicted
+	source.IsConflicted, source.HasRefusedCounts = r.IsConflicted, r.RefusedVolumes[direction].PacketCount > 0
 	return source
 }
 

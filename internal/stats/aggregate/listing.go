@@ -71,10 +71,10 @@ func computeScopes(table *summary.Table, weight float64) Scopes {
 	return scopes
 }
 
-// AddReassigned returns s with counts, which were made under an earlier customer map, as undecided loss.
+// AddReassigned returns s with counts, which were made under an earlier customer map, as loss.
 func (s Scopes) AddReassigned(counts summary.Counts) Scopes {
 	return s.Add(Scopes{
-		interval.Scope{Loss: counts.Packets, Undecided: counts.Packets}, interval.Scope{Loss: counts.Bytes, Undecided: counts.Bytes},
+		interval.Scope{Loss: counts.Packets, Reassigned: counts.Packets}, interval.Scope{Loss: counts.Bytes, Reassigned: counts.Bytes},
 	})
 }
 

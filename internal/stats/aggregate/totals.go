@@ -107,6 +107,22 @@ func appendTotals(entries []summary.Entry, h *summary.Header) ([]summary.Entry, 
 	return entries, scopes
 }
 
+// SumTotals returns the counted traffic in entries, which are of a totals table.
+func SumTotals(entries []summary.Entry) (sum summary.Counts) {
+	for index := range entries {
+		if entries[index].Key.Value <= unobservedMarker {
+			sum.Accumulate(&entries[index].Counts)
+		}
+	}
+	return sum
+}
+
+// NewLossEntry returns the entry of a totals table that raises the upper bounds of an edge by lost.
+func NewLossEntry(id traffic.EdgeID, lost coverage.Volume) summary.Entry {
+	counts := summary.Counts{Packets: interval.Estimate{Value: lost[coverage.PacketsIndex]}, Bytes: interval.Estimate{Value: lost[coverage.BytesIndex]}}
+	return summary.Entry{Key: traffic.Key{Group: uint32(id), Value: lossMarker}, Counts: counts}
+}
+
 // ScanInterfaceNames calls visit for each named interface in the summaries, in both directions.
 func (a *Aggregate) ScanInterfaceNames(visit func(edge traffic.EdgeID, name string)) {
 	for _, report := range a.listReports(Scope{}) {
@@ -225,8 +241,9 @@ func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRan
 			packets, bytes := totals.scopes.Packets.Total, totals.scopes.Bytes.Total
 			tally.CoveredVolume[coverage.PacketsIndex] += packets
 			tally.CoveredVolume[coverage.BytesIndex] += bytes
-			tally.LostVolume[coverage.PacketsIndex] += totals.scopes.Packets.Loss.Value
-			tally.LostVolume[coverage.BytesIndex] += totals.scopes.Bytes.Loss.Value
+			unreportedPackets := float64(degraded[edge.ID].UnreportedPackets)
+			tally.LostVolume[coverage.PacketsIndex] += totals.scopes.Packets.Loss.Value + unreportedPackets
+			tally.LostVolume[coverage.BytesIndex] += totals.scopes.Bytes.Loss.Value + unreportedPackets*bytes/max(packets, 1)
 			// The mean of an edge's counted epochs stands for its others.
 			missingCount := tally.Missing[edge.ID].EpochCount - earlierMissingCount
 			if countedCount := epochCount - missingCount; countedCount > 0 && (missingCount > 0 || position > 0) {

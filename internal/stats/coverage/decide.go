@@ -25,7 +25,7 @@ type Coverage struct {
 	// EstimatedTrafficShare is the share of EstimatedTotal, the scope's traffic in Options.Measure, that the answer counts.
 	EstimatedTrafficShare float64 `json:"estimated_traffic_share"`
 	EstimatedTotal        float64 `json:"-"`
-	// IsLoadUnknown is set if a missing edge has no known load, or a second host has used the identity of a counted one.
+	// IsLoadUnknown is set if a missing edge has no known load, or a degraded one has no estimate of its loss.
 	// The share is then a guess, and bounds nothing.
 	IsLoadUnknown bool `json:"load_unknown,omitempty"`
 	// IsShardLoadUnknown is set if nothing is known of a whole shard's load. EstimatedTrafficShare
@@ -57,6 +57,11 @@ func (c *Coverage) LacksShard() bool {
 	return slices.ContainsFunc(c.Missing, func(gap Gap) bool {
 		return isShardReason(gap.Reason) && (gap.Reason != traffic.ReasonPullLimited || c.IsShardLoadUnknown)
 	})
+}
+
+// HasConflict reports whether a second host has used the identity of a counted edge. No bound has its traffic if it has stated no counts.
+func (c *Coverage) HasConflict() bool {
+	return slices.ContainsFunc(c.Degraded, func(gap Gap) bool { return gap.hasReason(traffic.ReasonIdentityConflict) })
 }
 
 // isShardReason reports whether reason is one that all edges of a shard get if its query fails.
@@ -110,7 +115,7 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 	if options.Measure == traffic.Bytes {
 		measure = BytesIndex
 	}
-	var coveredTraffic float64
+	var coveredTraffic, reassignedTraffic float64
 	unknownLoadCount := 0
 	for index, shard := range shards {
 		counted := shard.Counted
@@ -126,7 +131,7 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 		c.ExpectedEdgeEpochCount += counted.EdgeEpochCount
 		c.CoveredEdgeEpochCount += coveredEdgeEpochCount
 		own := &counted.Traffic[measure]
-		coveredTraffic += own.Covered
+		coveredTraffic, reassignedTraffic = coveredTraffic+own.Covered, reassignedTraffic+own.Reassigned
 		c.EstimatedTotal += own.Covered + own.SumUncounted()
 		c.IsLoadUnknown = c.IsLoadUnknown || own.UnknownCount > 0
 		// Edges that are covered without traffic, such as exempt ones, show nothing of the others' load.
@@ -134,10 +139,11 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 			unknownLoadCount += counted.EdgeEpochCount - coveredEdgeEpochCount
 		}
 	}
-	if slices.ContainsFunc(c.Degraded, Gap.hasMismatch) && facts.Catalog.isUnaffectedByMaps() {
+	if (reassignedTraffic > 0 || slices.ContainsFunc(c.Degraded, Gap.hasMismatch)) && facts.Catalog.isUnaffectedByMaps() {
 		c.Degraded = removeMismatches(c.Degraded)
 		c.UnlistedDegraded = slices.DeleteFunc(c.UnlistedDegraded, func(count GapCount) bool { return count.Reason == traffic.ReasonConfigurationMismatch })
-		// All the uncounted traffic then belongs to other customers.
+		// The reassigned traffic belongs to other customers, so the answer lacks none of it.
+		coveredTraffic = min(coveredTraffic+reassignedTraffic, c.EstimatedTotal)
 		if len(c.Degraded) == 0 && c.CoveredEdgeEpochCount == c.ExpectedEdgeEpochCount {
 			coveredTraffic = c.EstimatedTotal
 		}

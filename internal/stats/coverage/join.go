@@ -37,6 +37,7 @@ func (j *Joiner) Add(counted *Counted, expected Expected) {
 	for measure, added := range counted.Traffic {
 		t := &sum.Traffic[measure]
 		t.Covered, t.Missing, t.UnknownCount = t.Covered+added.Covered, t.Missing+added.Missing, t.UnknownCount+added.UnknownCount
+		t.Reassigned += added.Reassigned
 		t.unknownGaps = append(t.unknownGaps, added.unknownGaps...)
 	}
 }

@@ -38,6 +38,9 @@ func NewLoad(packetCount, byteCount float64) Load { return Load{{packetCount, 1}
 // IsKnown reports whether l is known in both measures.
 func (l Load) IsKnown() bool { return l[PacketsIndex].EpochCount > 0 && l[BytesIndex].EpochCount > 0 }
 
+// SumVolume returns the traffic of all the epochs of l.
+func (l Load) SumVolume() Volume { return Volume{l[PacketsIndex].Sum, l[BytesIndex].Sum} }
+
 // Complete returns l, with the amounts of fallback in the measures that it lacks.
 func (l Load) Complete(fallback Load) Load {
 	for measure, amount := range fallback {
@@ -64,6 +67,8 @@ type LoadEstimator func(traffic.EdgeID, traffic.Direction) Load
 type Traffic struct {
 	// Missing is the load of the missing edges that have a known one, plus counted loss.
 	Covered, Missing float64
+	// Reassigned is the part of Missing that is in Tally.ReassignedVolume.
+	Reassigned float64
 	// Guessed takes the UnknownCount missing edge-epochs without a known load to be as busy as the mean of the others.
 	Guessed      float64
 	UnknownCount int
@@ -119,7 +124,7 @@ func (c *Counted) ListUnknownLoads() (ids []traffic.EdgeID) {
 // EstimateUnknownLoads gives the edges of ListUnknownLoads their load from estimate. It modifies no memory that copies of c share.
 func (c *Counted) EstimateUnknownLoads(estimate LoadEstimator, direction traffic.Direction) {
 	for measure, previous := range c.Traffic {
-		c.Traffic[measure] = Traffic{Covered: previous.Covered, Missing: previous.Missing}
+		c.Traffic[measure] = Traffic{Covered: previous.Covered, Missing: previous.Missing, Reassigned: previous.Reassigned}
 		for _, gap := range previous.unknownGaps {
 			c.Traffic[measure].addGap(gap.id, gap.epochCount, estimate(gap.id, direction)[measure])
 		}

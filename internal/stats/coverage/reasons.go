@@ -87,12 +87,17 @@ func (g Gap) LimitEpochs(epochCount int) Gap {
 	return g.fitReasons(g.Reasons.parse())
 }
 
-func (g Gap) hasMismatch() bool {
-	return g.Reason == traffic.ReasonConfigurationMismatch || strings.Contains(string(g.Reasons), string(traffic.ReasonConfigurationMismatch))
+func (g Gap) hasReason(reason traffic.Reason) bool {
+	return g.Reason == reason || strings.Contains(string(g.Reasons), string(reason))
 }
+
+func (g Gap) hasMismatch() bool { return g.hasReason(traffic.ReasonConfigurationMismatch) }
 
 // hasUnknownLoss reports whether g, the gap of a degraded edge, has a reason whose traffic is not in Tally.LostVolume.
 func (g Gap) hasUnknownLoss() bool {
+	if g.IsLossEstimated {
+		return false
+	}
 	if g.Reason != traffic.ReasonConfigurationMismatch {
 		return g.Reason != traffic.ReasonCountedLoss // Any other reason has precedence over that one.
 	}

@@ -19,7 +19,8 @@ type Source struct {
 	// HasSummary is set if the edge has a summary of any direction.
 	HasSummary, HasDirection bool
 	// IsConflicted is set if two different summaries have arrived. The first one stays counted.
-	IsConflicted bool
+	// HasRefusedCounts is set if Loss includes packets of the others.
+	IsConflicted, HasRefusedCounts bool
 	// Missing is the reason that the summary gives for counting nothing, or empty.
 	Missing                traffic.Reason
 	CustomerMapDigest      uint64
@@ -35,8 +36,11 @@ type Loss struct {
 	LostPackets, LostSamples, ExcessPackets uint64
 	// UnsampledPackets estimates the packets that the lost samples stood for. Source.PacketCount includes them.
 	UnsampledPackets float64
-	// MeanPacketBytes is the length that the lost and the unsampled packets are taken to have.
+	// MeanPacketBytes is the length that the lost, unsampled and unreported packets are taken to have.
 	MeanPacketBytes float64
+	// These are as in Gap.
+	IsLossEstimated   bool
+	UnreportedPackets uint64
 }
 
 // Describe returns the facts of one direction of whole, which may be nil.
@@ -123,10 +127,21 @@ func Classify(edge *traffic.Edge, direction traffic.Direction, source Source, ma
 		status.Missing = traffic.ReasonConfigurationMismatch
 	default:
 		if status.Loss = source.Loss; source.IsConflicted {
-			status.Loss.Reason = traffic.ReasonIdentityConflict
+			status.Loss = source.describeConflict()
 		}
 	}
 	return status
+}
+
+// describeConflict returns the loss of a counted edge that is in conflict. A second host that has
+// stated no counts, as one that was suspended, is taken to be as busy as the first.
+func (s *Source) describeConflict() Loss {
+	loss := s.Loss
+	loss.Reason, loss.IsLossEstimated = traffic.ReasonIdentityConflict, loss.Reason == "" || loss.Reason == traffic.ReasonCountedLoss
+	if !s.HasRefusedCounts && s.PacketCount > 0 {
+		loss.UnreportedPackets, loss.MeanPacketBytes = s.PacketCount, float64(s.ByteCount)/float64(s.PacketCount)
+	}
+	return loss
 }
 
 // EstimateLoad gives a missing edge the load from estimate, which may be nil, unless its summary states one.

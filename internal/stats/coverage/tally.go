@@ -27,6 +27,10 @@ type Gap struct {
 	EpochCount int `json:"epoch_count,omitempty"`
 	// Reasons divides EpochCount if the gap has several reasons. Only traffic.ReasonLateEvidence can share epochs with another.
 	Reasons ReasonCounts `json:"reasons,omitempty"`
+	// IsLossEstimated is set if the gap has a conflict, and the share of traffic allows for all its epochs. Release 069217c1 omits it.
+	IsLossEstimated bool `json:"-"`
+	// UnreportedPackets estimates the traffic of a second host that has stated no counts. It lowers the share, and is in no bound.
+	UnreportedPackets uint64 `json:"-"`
 }
 
 // add returns other, with the reason of g and the epochs and loss of both.
@@ -38,6 +42,7 @@ func (g Gap) add(other Gap) Gap {
 			counts[reason] += count
 		}
 	}
+	other.IsLossEstimated = (g.IsLossEstimated || other.IsLossEstimated) && !g.hasUnknownLoss() && !other.hasUnknownLoss()
 	// A conflict or an unverified clock has no bound, so counted loss must not hide it.
 	if g.Reason != traffic.ReasonCountedLoss {
 		other.Reason = g.Reason
@@ -46,6 +51,7 @@ func (g Gap) add(other Gap) Gap {
 	other.LostSamples += g.LostSamples
 	other.UnsampledPackets += g.UnsampledPackets
 	other.ExcessPackets += g.ExcessPackets
+	other.UnreportedPackets += g.UnreportedPackets
 	// A count of 0 stands for an unknown number of epochs.
 	isCounted := g.EpochCount != 0 && other.EpochCount != 0
 	if other.EpochCount += g.EpochCount; counts == nil || !isCounted {
@@ -96,8 +102,8 @@ type Tally struct {
 	// Loads sums each edge's missing epochs that had a known load. Their mean stands for every epoch
 	// of its gap, so that the estimate follows a later change of the gap.
 	Loads map[traffic.EdgeID]Load
-	// CoveredVolume was counted, and LostVolume is counted loss and the sum of Status.Reassigned.
-	CoveredVolume, LostVolume Volume
+	// CoveredVolume was counted, and LostVolume is the loss of the degraded edges. That includes ReassignedVolume, the sum of Status.Reassigned.
+	CoveredVolume, LostVolume, ReassignedVolume Volume
 	// ExemptCount is the number of edge-epochs that are covered without a count.
 	ExemptCount int
 	// Silent has further gaps, which only Prove reads. They ascend by ID. Their edges are expected, and not in Missing.
@@ -123,21 +129,22 @@ func (t *Tally) AddStatus(edge *traffic.Edge, status Status) {
 		t.AddExempt(edge, 1)
 	case status.Missing == "":
 		t.Covered.Add(uint32(edge.ID))
-		t.CoveredVolume = t.CoveredVolume.addScaled(Volume{status.Load[PacketsIndex].Sum, status.Load[BytesIndex].Sum}, 1)
+		t.CoveredVolume = t.CoveredVolume.addScaled(status.Load.SumVolume(), 1)
 		t.AddLoss(edge, status.Loss, 1, 1)
-		t.MarkUncounted(status.Reassigned)
+		t.MarkReassigned(status.Reassigned)
 	default:
 		t.AddMissing(edge, status.Missing, 1)
 		t.Loads[edge.ID] = t.Loads[edge.ID].Add(status.Load)
 	}
 }
 
-// MarkUncounted moves volume from CoveredVolume to LostVolume.
-func (t *Tally) MarkUncounted(volume Volume) {
+// MarkReassigned moves volume from CoveredVolume to LostVolume and ReassignedVolume.
+func (t *Tally) MarkReassigned(volume Volume) {
 	for measure := range volume {
 		moved := min(volume[measure], t.CoveredVolume[measure])
 		t.CoveredVolume[measure] -= moved
 		t.LostVolume[measure] += moved
+		t.ReassignedVolume[measure] += moved
 	}
 }
 
@@ -159,17 +166,19 @@ func (t *Tally) AddLoss(edge *traffic.Edge, loss Loss, epochCount int, share flo
 		return
 	}
 	t.Degraded.Add(edge.ID, Gap{
-		Edge:             edge.Name,
-		Reason:           loss.Reason,
-		LostPackets:      loss.LostPackets,
-		LostSamples:      loss.LostSamples,
-		UnsampledPackets: uint64(loss.UnsampledPackets),
-		ExcessPackets:    loss.ExcessPackets,
-		EpochCount:       epochCount,
+		Edge:              edge.Name,
+		Reason:            loss.Reason,
+		LostPackets:       loss.LostPackets,
+		LostSamples:       loss.LostSamples,
+		UnsampledPackets:  uint64(loss.UnsampledPackets),
+		ExcessPackets:     loss.ExcessPackets,
+		EpochCount:        epochCount,
+		IsLossEstimated:   loss.IsLossEstimated,
+		UnreportedPackets: loss.UnreportedPackets,
 	})
 	for measure, packetSize := range (Volume{1, loss.MeanPacketBytes}) {
 		t.CoveredVolume[measure] = max(t.CoveredVolume[measure]-share*loss.UnsampledPackets*packetSize, 0)
-		t.LostVolume[measure] += share * (float64(loss.LostPackets) + loss.UnsampledPackets) * packetSize
+		t.LostVolume[measure] += share * (float64(loss.LostPackets+loss.UnreportedPackets) + loss.UnsampledPackets) * packetSize
 	}
 }
 
@@ -188,6 +197,7 @@ func (t *Tally) Add(other Tally) {
 	}
 	t.CoveredVolume = t.CoveredVolume.addScaled(other.CoveredVolume, 1)
 	t.LostVolume = t.LostVolume.addScaled(other.LostVolume, 1)
+	t.ReassignedVolume = t.ReassignedVolume.addScaled(other.ReassignedVolume, 1)
 	t.ExemptCount += other.ExemptCount
 }
 
@@ -340,7 +350,7 @@ func (t *Tally) completeCounted(counted *Counted, expected Expected, isRange boo
 	counted.MissingCount, counted.EdgeEpochCount = len(counted.Missing), expected.EdgeEpochCount
 	counted.LostVolume, counted.ExemptCount = t.LostVolume, t.ExemptCount
 	for measure := range counted.Traffic {
-		counted.Traffic[measure].Covered = t.CoveredVolume[measure]
+		counted.Traffic[measure].Covered, counted.Traffic[measure].Reassigned = t.CoveredVolume[measure], t.ReassignedVolume[measure]
 		counted.Traffic[measure].Missing += t.LostVolume[measure]
 	}
 	counted.guessUnknownLoads()

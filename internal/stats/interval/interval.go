@@ -66,9 +66,10 @@ type Scope struct {
 	IsVarianceOverstated bool
 	// Loss is the counted loss, all of which may have belonged to any one key.
 	Loss Estimate
-	// Undecided is a part of Loss that only the customers of shared addresses can own, or those whose addresses a
-	// map has changed that the edge got late. It may be understated.
+	// Undecided is a part of Loss that only the customers of shared addresses can own. It may be understated.
 	Undecided Estimate
+	// Reassigned is another part of Loss, which only the customers can own whose addresses a map has changed that an edge got late.
+	Reassigned Estimate
 	// CutOff is another part of Loss: counted packets whose copies lack a field that is read. It may be understated.
 	CutOff Estimate
 	// Excess bounds what was counted and was not on the wire, all of which may have belonged to any one key.
@@ -111,6 +112,7 @@ func (s Scope) Add(other Scope) Scope {
 		IsVarianceOverstated: s.IsVarianceOverstated || other.IsVarianceOverstated,
 		Loss:                 s.Loss.Add(other.Loss),
 		Undecided:            s.Undecided.Add(other.Undecided),
+		Reassigned:           s.Reassigned.Add(other.Reassigned),
 		CutOff:               s.CutOff.Add(other.CutOff),
 		Excess:               s.Excess + other.Excess,
 		SplitLoss:            s.SplitLoss.Add(other.SplitLoss),
@@ -124,6 +126,12 @@ func (s Scope) Add(other Scope) Scope {
 // ExcludeUndecided returns the parameters of a key that can own no part of Undecided.
 func (s Scope) ExcludeUndecided() Scope {
 	s.Loss, s.Undecided = s.Loss.subtractPart(s.Undecided), Estimate{}
+	return s
+}
+
+// ExcludeReassigned returns the parameters of a key that can own no part of Reassigned.
+func (s Scope) ExcludeReassigned() Scope {
+	s.Loss, s.Reassigned = s.Loss.subtractPart(s.Reassigned), Estimate{}
 	return s
 }
 

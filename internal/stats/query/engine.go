@@ -15,7 +15,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
-	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -185,18 +184,11 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	if e.RankingCache != nil {
 		options.Cache = &e.RankingCache.joins
 	}
-	hidesReassigned := request.IsRestricted && e.mayIncludeReassigned(p, ranking.Rows)
-	if hidesReassigned {
-		facts.Catalog.CustomerIDs = nil // The late edges stay degraded, also for an unchanged customer.
-	}
 	if answer.Coverage, err = coverage.Decide(facts, options); err != nil {
 		return nil, err
 	}
-	// Counted loss can hide the reason of a late map, so any degraded edge may have had one.
-	if hidesReassigned && len(answer.Coverage.Degraded)+len(answer.Coverage.UnlistedDegraded) > 0 {
-		p.narrowScope = func(scope interval.Scope, _ string) interval.Scope { return scope.ExcludeUndecided() }
-		answer.Coverage.IsLoadUnknown = true // The upper bounds no longer hold, so a percentile takes the step as a gap.
-	}
+	isUpperUnknown := request.IsRestricted && e.hideReassigned(p, ranking.Rows)
+	answer.Coverage.IsLoadUnknown = answer.Coverage.IsLoadUnknown || isUpperUnknown // A percentile then takes the step as a gap.
 	answer.Partial = answer.Coverage.IsPartial()
 	targets := e.findTargets(p, p.Scope, listReplies(parts))
 	answer.Target = targets.scope
@@ -205,6 +197,9 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 		answer.Rows = p.narrowRows(ranking.Rows, answer.Results)
 	}
 	e.refineResults(ctx, p, parts, ranking.Ranking, targets, answer)
+	for index := range answer.Results {
+		answer.Results[index].IsUpperUnknown = isUpperUnknown
+	}
 	markUncoveredResults(p, parts, answer)
 	markGuessedShare(p, parts, answer)
 	if p.SplitByRegion {

@@ -178,7 +178,8 @@ func TestCoverageNamesEveryGap(t *testing.T) {
 		}
 		if strings.Join(gaps, " ") != fmt.Sprintf(commonGaps, test.mismatch) || answer.Coverage.CoveredIDs != test.ids ||
 			!slices.Equal(answer.Coverage.Degraded, []Gap{
-				{Edge: "edge-3", Reason: traffic.ReasonIdentityConflict}, {Edge: "edge-5", Reason: traffic.ReasonCountedLoss, LostPackets: 3},
+				{Edge: "edge-3", Reason: traffic.ReasonIdentityConflict, IsLossEstimated: true, UnreportedPackets: 20},
+				{Edge: "edge-5", Reason: traffic.ReasonCountedLoss, LostPackets: 3},
 			}) ||
 			formatResults(answer.Results) != test.expected || !answer.Partial || answer.Revision != 9 {
 			t.Errorf("%s: answer is %+v", test.dimension, answer)

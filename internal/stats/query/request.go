@@ -90,7 +90,7 @@ type Request struct {
 	// IsTotalOnly states that the caller uses the scope of a row as that of the total.
 	IsTotalOnly bool
 	// IsRestricted is set for a token of one customer. Its bounds exclude the traffic that a late customer map has
-	// left without an owner, which is mostly that of other customers. The answer is then partial.
+	// left without an owner, which is mostly that of other customers. See Result.IsUpperUnknown.
 	IsRestricted bool
 	// AcceptsNoShard gives a count whose shards are all unreachable an answer that covers nothing, with Answer.ShardFailure.
 	AcceptsNoShard bool
@@ -251,6 +251,8 @@ type Result struct {
 	IsUnknown bool `json:"unknown_key,omitempty"`
 	// HasNoCoveredEdge is set if the count is 0, and every edge that can have the key is missing. The numbers then say nothing.
 	HasNoCoveredEdge bool `json:"no_covered_edge,omitempty"`
+	// IsUpperUnknown is set if Upper lacks traffic that the key may own, and that Request.IsRestricted hides. The answer is then partial.
+	IsUpperUnknown bool `json:"upper_unknown,omitempty"`
 	// HasUnknownName is set if the key has one of Request.UnknownNames.
 	HasUnknownName bool `json:"-"`
 	// Uncounted is the part of Upper that stands for lost or ambiguous packets, and so does not average out over epochs.

@@ -13,8 +13,8 @@ import (
 // ScopeNarrower returns the scope of one key of a request, given that of its table.
 type ScopeNarrower func(scope interval.Scope, key string) interval.Scope
 
-// NewScopeNarrower returns a function that takes the undecided packets out of the scope of a key whose customer shares no
-// address. It changes nothing unless customers has mapDigest, which is that of the map with which the edges have counted.
+// NewScopeNarrower returns a function that takes the reassigned packets out of the scope of a key, and the undecided ones if its
+// customer shares no address. It changes nothing unless customers has mapDigest, which is that of the map with which the edges have counted.
 func NewScopeNarrower(request Request, customers *customer.Map, mapDigest uint64) ScopeNarrower {
 	return newScopeNarrower(request, customers, func(uint32) bool { return customers.Digest() == mapDigest })
 }
@@ -22,16 +22,22 @@ func NewScopeNarrower(request Request, customers *customer.Map, mapDigest uint64
 // newScopeNarrower is NewScopeNarrower for the customers whose rows in customers are those with which the edges have counted.
 func newScopeNarrower(request Request, customers *customer.Map, hasSameRows func(id uint32) bool) ScopeNarrower {
 	return func(scope interval.Scope, key string) interval.Scope {
-		if scope.Undecided.Value == 0 || request.IsTotalOnly {
+		if !canNarrow(scope) || request.IsTotalOnly {
 			return scope
 		}
 		id := cmp.Or(ParseCustomerID(request.Dimension, key, customers), ParseCustomerID(traffic.Customer, request.Filters[traffic.Customer], customers))
-		if customers.MayOwnUndecided(id) || !hasSameRows(id) {
+		switch isSharing := customers.MayOwnUndecided(id); {
+		case isSharing && id == traffic.None, !hasSameRows(id):
 			return scope
+		case isSharing:
+			return scope.ExcludeReassigned()
+		default:
+			return scope.ExcludeReassigned().ExcludeUndecided()
 		}
-		return scope.ExcludeUndecided()
 	}
 }
+
+func canNarrow(scope interval.Scope) bool { return scope.Undecided.Value+scope.Reassigned.Value > 0 }
 
 // newScopeNarrower returns a function that changes nothing for a customer whose rows may differ among the maps of the epochs or of their edges.
 func (e *Engine) newScopeNarrower(request Request) ScopeNarrower {
@@ -48,17 +54,16 @@ func (e *Engine) newScopeNarrower(request Request) ScopeNarrower {
 	})
 }
 
-// mayIncludeReassigned reports whether the upper bound of one of rows may include traffic that an edge has counted
-// under an earlier customer map. Pulls and sample rows never bound such traffic.
-func (e *Engine) mayIncludeReassigned(p *plan, rows []aggregate.Row) bool {
-	hasUndecided := func(row aggregate.Row) bool {
-		return row.Scope.Undecided.Value > 0 && p.narrowScope(row.Scope, e.formatKey(p, row.Keys)).Undecided.Value > 0
+// hideReassigned makes p leave out of its bounds the traffic that edges have counted under an earlier customer map, which is mostly
+// that of other customers. It reports whether the upper bound of one of rows needs that traffic.
+func (e *Engine) hideReassigned(p *plan, rows []aggregate.Row) bool {
+	narrowScope := p.narrowScope
+	p.narrowScope = func(scope interval.Scope, key string) interval.Scope {
+		return narrowScope(scope, key).ExcludeReassigned()
 	}
-	if p.Pull != nil || p.Rows != nil || e.Catalog.LoadReassignments == nil || !slices.ContainsFunc(rows, hasUndecided) {
-		return false
-	}
-	ids, isComplete := e.Catalog.LoadReassignments()
-	return !isComplete || !ids.IsEmpty()
+	return slices.ContainsFunc(rows, func(row aggregate.Row) bool {
+		return row.Scope.Reassigned.Value > 0 && narrowScope(row.Scope, e.formatKey(p, row.Keys)).Reassigned.Value > 0
+	})
 }
 
 // ListCountedCustomers returns the customers to which the keys or the filter of r confine it, or nil.
@@ -77,7 +82,7 @@ func (r *Request) ListCountedCustomers(customers *customer.Map) (ids []uint32) {
 
 // narrowRows returns rows with the scopes of results, which are in the same order.
 func (p *plan) narrowRows(rows []aggregate.Row, results []Result) []aggregate.Row {
-	if !slices.ContainsFunc(rows, func(row aggregate.Row) bool { return row.Scope.Undecided.Value > 0 }) {
+	if !slices.ContainsFunc(rows, func(row aggregate.Row) bool { return canNarrow(row.Scope) }) {
 		return rows
 	}
 	narrowed := slices.Clone(rows)

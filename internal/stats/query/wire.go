@@ -151,6 +151,8 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 		MissingPackets:        packets.SumUncounted(),
 		CoveredBytes:          bytes.Covered,
 		MissingBytes:          bytes.SumUncounted(),
+		ReassignedPackets:     packets.Reassigned,
+		ReassignedBytes:       bytes.Reassigned,
 		UnknownLoadCounts:     []int64{int64(packets.UnknownCount), int64(bytes.UnknownCount)},
 		RowKeys:               make([]uint64, 0, numbersPerKeyRange*len(rows)),
 		RowValues:             make([]float64, len(rows)),
@@ -173,6 +175,8 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 				LossVariance:         s.Loss.Variance,
 				Undecided:            s.Undecided.Value,
 				UndecidedVariance:    s.Undecided.Variance,
+				Reassigned:           s.Reassigned.Value,
+				ReassignedVariance:   s.Reassigned.Variance,
 				CutOff:               s.CutOff.Value,
 				CutOffVariance:       s.CutOff.Variance,
 				Excess:               s.Excess,
@@ -259,8 +263,8 @@ func (r *ShardReply) decode(wire *querypb.ShardReply) (err error) {
 
 // decodeTraffic returns the Coverage.Traffic of a reply, whose Missing includes the guess.
 func decodeTraffic(wire *querypb.ShardReply) [coverage.MeasureCount]coverage.Traffic {
-	packets := coverage.Traffic{Covered: wire.CoveredPackets, Missing: wire.MissingPackets}
-	bytes := coverage.Traffic{Covered: wire.CoveredBytes, Missing: wire.MissingBytes}
+	packets := coverage.Traffic{Covered: wire.CoveredPackets, Missing: wire.MissingPackets, Reassigned: wire.ReassignedPackets}
+	bytes := coverage.Traffic{Covered: wire.CoveredBytes, Missing: wire.MissingBytes, Reassigned: wire.ReassignedBytes}
 	if counts := wire.UnknownLoadCounts; len(counts) == coverage.MeasureCount {
 		packets.UnknownCount, bytes.UnknownCount = int(counts[coverage.PacketsIndex]), int(counts[coverage.BytesIndex])
 	}
@@ -304,6 +308,7 @@ func decodeRows(wire *querypb.ShardReply) ([]aggregate.Row, error) {
 			UnsampledWeight:      run.UnsampledWeight,
 			Loss:                 interval.Estimate{Value: run.Loss, Variance: run.LossVariance},
 			Undecided:            interval.Estimate{Value: run.Undecided, Variance: run.UndecidedVariance},
+			Reassigned:           interval.Estimate{Value: run.Reassigned, Variance: run.ReassignedVariance},
 			CutOff:               interval.Estimate{Value: run.CutOff, Variance: run.CutOffVariance},
 			Excess:               run.Excess,
 			SplitLoss:            interval.Estimate{Value: run.SplitLoss, Variance: run.SplitLossVariance},
@@ -348,13 +353,15 @@ func encodeGaps(gaps []Gap) (runs []*querypb.GapRun) {
 	for i, gap := range gaps {
 		if previous.Edge = gap.Edge; i == 0 || gap != previous {
 			runs = append(runs, &querypb.GapRun{
-				Reason:           string(gap.Reason),
-				LostPackets:      gap.LostPackets,
-				LostSamples:      gap.LostSamples,
-				UnsampledPackets: gap.UnsampledPackets,
-				ExcessPackets:    gap.ExcessPackets,
-				EpochCount:       int64(gap.EpochCount),
-				Reasons:          string(gap.Reasons),
+				Reason:            string(gap.Reason),
+				LostPackets:       gap.LostPackets,
+				LostSamples:       gap.LostSamples,
+				UnsampledPackets:  gap.UnsampledPackets,
+				ExcessPackets:     gap.ExcessPackets,
+				EpochCount:        int64(gap.EpochCount),
+				Reasons:           string(gap.Reasons),
+				IsLossEstimated:   gap.IsLossEstimated,
+				UnreportedPackets: gap.UnreportedPackets,
 			})
 		}
 		run := runs[len(runs)-1]
@@ -369,14 +376,16 @@ func decodeGaps(runs []*querypb.GapRun) (gaps []Gap) {
 		gaps = slices.Grow(gaps, len(run.Edges))
 		for _, edge := range run.Edges {
 			gaps = append(gaps, Gap{
-				Edge:             edge,
-				Reason:           traffic.Reason(run.Reason),
-				LostPackets:      run.LostPackets,
-				LostSamples:      run.LostSamples,
-				UnsampledPackets: run.UnsampledPackets,
-				ExcessPackets:    run.ExcessPackets,
-				EpochCount:       int(run.EpochCount),
-				Reasons:          coverage.ReasonCounts(run.Reasons),
+				Edge:              edge,
+				Reason:            traffic.Reason(run.Reason),
+				LostPackets:       run.LostPackets,
+				LostSamples:       run.LostSamples,
+				UnsampledPackets:  run.UnsampledPackets,
+				ExcessPackets:     run.ExcessPackets,
+				EpochCount:        int(run.EpochCount),
+				Reasons:           coverage.ReasonCounts(run.Reasons),
+				IsLossEstimated:   run.IsLossEstimated,
+				UnreportedPackets: run.UnreportedPackets,
 			})
 		}
 	}

@@ -47,7 +47,7 @@ func TestMessagesSurviveUnchanged(t *testing.T) {
 			Ranking:   rapid.Make[aggregate.Ranking]().Draw(t, "ranking"),
 			Coverage: coverage.Counted{
 				Covered: roaring.BitmapOf(4, 70_000), Degraded: gaps,
-				Traffic:      [...]coverage.Traffic{{Covered: 5, Missing: 6, UnknownCount: 1}, {Covered: 500, Missing: 700, UnknownCount: 2}},
+				Traffic:      [...]coverage.Traffic{{Covered: 5, Missing: 6, Reassigned: 2, UnknownCount: 1}, {Covered: 500, Missing: 700, Reassigned: 300, UnknownCount: 2}},
 				MissingCount: 2, EdgeEpochCount: 8, MissingEdgeEpochCount: 7,
 			},
 			UnknownHosts: []coverage.UnknownHost{{Region: "fra", Name: "fra-9", First: 9, Last: 10}},

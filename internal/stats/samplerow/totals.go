@@ -101,7 +101,7 @@ func (t *Totals) ComputeFlowByteSlope() float64 {
 // EstimatePacketBytes returns the length that a lost packet is taken to have.
 func (t *Totals) EstimatePacketBytes() float64 {
 	if t[TotalPackets] == 0 {
-		return float64(t[maxPacketBytes])
+		return max(float64(t[maxPacketBytes]), float64(t[totalLostBytes])/float64(max(t[TotalLostPackets], 1)))
 	}
 	return float64(t[TotalBytes]) / float64(t[TotalPackets])
 }

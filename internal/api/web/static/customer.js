@@ -76,7 +76,7 @@ async function createRankingPanel(selection, dimension, title) {
       : createTable(rows, [
           ["Key", "name", (row) => row.key],
           ["Mean rate", "number", (row) => formatQuantity(row.estimate, unit)],
-          ["Bounds", "number", (row) => formatInterval(row, unit)],
+          ["Bounds", "number", (row) => (row.upper_unknown ? "unknown" : formatInterval(row, unit))],
           ["", "", (row) => row.below_resolution && createBadge("neutral", "Noise")],
         ]),
     rows.some((row) => row.below_resolution) &&

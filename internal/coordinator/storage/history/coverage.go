@@ -36,7 +36,7 @@ func convertCoverage(counted coverage.Counted, edges []traffic.Edge, idleEdges *
 	}
 	tally.LostVolume, tally.ExemptCount = counted.LostVolume, counted.ExemptCount
 	for measure := range counted.Traffic {
-		tally.CoveredVolume[measure] = counted.Traffic[measure].Covered
+		tally.CoveredVolume[measure], tally.ReassignedVolume[measure] = counted.Traffic[measure].Covered, counted.Traffic[measure].Reassigned
 	}
 	return tally
 }

@@ -22,17 +22,19 @@ func encodeHeader(t, reduced *table) ([]byte, error) {
 		return nil, err
 	}
 	header := &historypb.Header{
-		Packets:        encodeScope(t.scopes.Packets),
-		Bytes:          encodeScope(t.scopes.Bytes),
-		Threshold:      &historypb.Threshold{Packets: t.threshold.packets, Bytes: t.threshold.bytes},
-		CoveredIds:     coveredIDs,
-		Missing:        encodeGaps(t.coverage.Missing),
-		Degraded:       encodeGaps(t.coverage.Degraded),
-		CoveredPackets: t.coverage.CoveredVolume[coverage.PacketsIndex],
-		CoveredBytes:   &t.coverage.CoveredVolume[coverage.BytesIndex],
-		LostBytes:      t.coverage.LostVolume[coverage.BytesIndex],
-		MissingPackets: t.missingPackets,
-		ExemptCount:    uint32(t.coverage.ExemptCount),
+		Packets:           encodeScope(t.scopes.Packets),
+		Bytes:             encodeScope(t.scopes.Bytes),
+		Threshold:         &historypb.Threshold{Packets: t.threshold.packets, Bytes: t.threshold.bytes},
+		CoveredIds:        coveredIDs,
+		Missing:           encodeGaps(t.coverage.Missing),
+		Degraded:          encodeGaps(t.coverage.Degraded),
+		CoveredPackets:    t.coverage.CoveredVolume[coverage.PacketsIndex],
+		CoveredBytes:      &t.coverage.CoveredVolume[coverage.BytesIndex],
+		LostBytes:         t.coverage.LostVolume[coverage.BytesIndex],
+		MissingPackets:    t.missingPackets,
+		ReassignedPackets: t.coverage.ReassignedVolume[coverage.PacketsIndex],
+		ReassignedBytes:   t.coverage.ReassignedVolume[coverage.BytesIndex],
+		ExemptCount:       uint32(t.coverage.ExemptCount),
 	}
 	for _, gap := range header.Missing {
 		setGapLoad(gap, t.coverage.Loads[traffic.EdgeID(gap.EdgeId)])
@@ -93,6 +95,7 @@ func decodeLoads(tally *coverage.Tally, header *historypb.Header) {
 		coveredBytes, lostBytes = meanBytes*header.GetCoveredPackets(), meanBytes*lostPackets
 	}
 	tally.CoveredVolume, tally.LostVolume = coverage.Volume{header.GetCoveredPackets(), coveredBytes}, coverage.Volume{lostPackets, lostBytes}
+	tally.ReassignedVolume = coverage.Volume{header.GetReassignedPackets(), header.GetReassignedBytes()}
 }
 
 func setGapLoad(gap *historypb.Gap, load coverage.Load) {
@@ -127,22 +130,25 @@ func divideMissingPackets(tally *coverage.Tally, header *historypb.Header) (lost
 
 func encodeScope(scope interval.Scope) *historypb.Scope {
 	return &historypb.Scope{
-		Weight:            scope.Weight,
-		Loss:              scope.Loss.Value,
-		LossVariance:      scope.Loss.Variance,
-		Undecided:         scope.Undecided.Value,
-		UndecidedVariance: scope.Undecided.Variance,
-		Excess:            scope.Excess,
-		Total:             scope.Total,
-		IsTotalInexact:    scope.IsTotalInexact,
+		Weight:             scope.Weight,
+		Loss:               scope.Loss.Value,
+		LossVariance:       scope.Loss.Variance,
+		Undecided:          scope.Undecided.Value,
+		UndecidedVariance:  scope.Undecided.Variance,
+		Reassigned:         scope.Reassigned.Value,
+		ReassignedVariance: scope.Reassigned.Variance,
+		Excess:             scope.Excess,
+		Total:              scope.Total,
+		IsTotalInexact:     scope.IsTotalInexact,
 	}
 }
 
 func decodeScope(scope *historypb.Scope) interval.Scope {
 	return interval.Scope{
 		Weight: scope.GetWeight(), Loss: interval.Estimate{Value: scope.GetLoss(), Variance: scope.GetLossVariance()},
-		Undecided: interval.Estimate{Value: scope.GetUndecided(), Variance: scope.GetUndecidedVariance()},
-		Excess:    scope.GetExcess(), Total: scope.GetTotal(), IsTotalInexact: scope.GetIsTotalInexact(),
+		Undecided:  interval.Estimate{Value: scope.GetUndecided(), Variance: scope.GetUndecidedVariance()},
+		Reassigned: interval.Estimate{Value: scope.GetReassigned(), Variance: scope.GetReassignedVariance()},
+		Excess:     scope.GetExcess(), Total: scope.GetTotal(), IsTotalInexact: scope.GetIsTotalInexact(),
 	}
 }
 
@@ -150,14 +156,16 @@ func encodeGaps(gaps coverage.GapSet) (encoded []*historypb.Gap) {
 	for _, id := range slices.Sorted(maps.Keys(gaps)) {
 		gap := gaps[id]
 		encoded = append(encoded, &historypb.Gap{
-			EdgeId:        uint32(id),
-			Edge:          gap.Edge,
-			Reason:        string(gap.Reason),
-			EpochCount:    uint32(gap.EpochCount),
-			LostPackets:   gap.LostPackets,
-			LostSamples:   gap.LostSamples,
-			ExcessPackets: gap.ExcessPackets,
-			Reasons:       string(gap.Reasons),
+			EdgeId:            uint32(id),
+			Edge:              gap.Edge,
+			Reason:            string(gap.Reason),
+			EpochCount:        uint32(gap.EpochCount),
+			LostPackets:       gap.LostPackets,
+			LostSamples:       gap.LostSamples,
+			ExcessPackets:     gap.ExcessPackets,
+			Reasons:           string(gap.Reasons),
+			IsLossEstimated:   gap.IsLossEstimated,
+			UnreportedPackets: gap.UnreportedPackets,
 		})
 	}
 	return encoded
@@ -166,13 +174,15 @@ func encodeGaps(gaps coverage.GapSet) (encoded []*historypb.Gap) {
 func decodeGaps(gaps coverage.GapSet, encoded []*historypb.Gap) {
 	for _, gap := range encoded {
 		gaps[traffic.EdgeID(gap.GetEdgeId())] = coverage.Gap{
-			Edge:          gap.GetEdge(),
-			Reason:        traffic.Reason(gap.GetReason()),
-			EpochCount:    int(gap.GetEpochCount()),
-			LostPackets:   gap.GetLostPackets(),
-			LostSamples:   gap.GetLostSamples(),
-			ExcessPackets: gap.GetExcessPackets(),
-			Reasons:       decodeReasons(gap),
+			Edge:              gap.GetEdge(),
+			Reason:            traffic.Reason(gap.GetReason()),
+			EpochCount:        int(gap.GetEpochCount()),
+			LostPackets:       gap.GetLostPackets(),
+			LostSamples:       gap.GetLostSamples(),
+			ExcessPackets:     gap.GetExcessPackets(),
+			Reasons:           decodeReasons(gap),
+			IsLossEstimated:   gap.GetIsLossEstimated(),
+			UnreportedPackets: gap.GetUnreportedPackets(),
 		}
 	}
 }

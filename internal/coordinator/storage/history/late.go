@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/feed"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/historypb"
@@ -84,7 +85,7 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 		tables := map[traffic.TableID][]*table{}
 		builder := u.newEpochBuilder(source, marker)
 		for _, id := range listTables(marker) {
-			t, err := u.buildLateTable(ctx, builder, id, entry.Refused)
+			t, err := u.buildLateTable(ctx, builder, id, entry)
 			if err != nil {
 				return err
 			}
@@ -117,7 +118,7 @@ func (u *update) recordLateMinute(ctx context.Context, unit Unit) error {
 }
 
 // buildLateTable is buildTable for late summaries.
-func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id traffic.TableID, refused []feed.RefusedSummary) (*table, error) {
+func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id traffic.TableID, entry feed.Entry) (*table, error) {
 	if err := u.waitUntilIdle(ctx); err != nil {
 		return nil, err
 	}
@@ -130,26 +131,64 @@ func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id t
 	t.coverage.ExemptCount = 0 // An edge is exempt without a summary, so the epoch's own table has it.
 	t.lateEpochCounts = map[uint32]uint32{}
 	volumes := map[traffic.EdgeID]summary.Volumes{}
-	for _, other := range refused {
+	for _, other := range entry.Refused {
 		volumes[other.Edge] = volumes[other.Edge].Add(other.Volumes)
 	}
 	for _, edge := range source.Roster().ListEdges(aggregate.Scope{Region: id.Region}) {
 		switch {
 		case !edge.HasTraffic(id.Direction): // The epoch's own table lacks only the edges that have such traffic.
 		case source.FindSummary(edge.ID) == nil:
-			// The edge is in conflict with a deleted summary, which the epoch's own table goes on counting.
-			gap := t.coverage.Missing[edge.ID]
-			delete(t.coverage.Missing, edge.ID)
-			lost := volumes[edge.ID][id.Direction]
-			gap.LostPackets = lost.PacketCount
-			t.coverage.Degraded[edge.ID] = gap
-			t.scopes.Packets.Loss.Value += float64(lost.PacketCount)
-			t.scopes.Bytes.Loss.Value += float64(lost.ByteCount)
+			load, err := u.readOwnLoad(entry.Epoch, edge, id.Direction)
+			if err != nil {
+				return nil, err
+			}
+			t.addLateConflict(id, edge.ID, volumes[edge.ID], load)
 		default:
 			t.lateEpochCounts[uint32(edge.ID)] = 1
 		}
 	}
 	return t, nil
+}
+
+// readOwnLoad returns the load of edge in the own tables of epoch, or else its mean in those of the minute.
+func (u *update) readOwnLoad(epoch traffic.Epoch, edge traffic.Edge, direction traffic.Direction) (coverage.Load, error) {
+	selection := selectAllKeys()
+	selection.ranges = aggregate.ListTotalKeys([]traffic.Edge{edge})
+	periods := []period{findPeriod(epochLevel, epoch), findPeriod(minuteLevel, epoch)}
+	tables, err := readTables(u.db, periods, traffic.TableID{Direction: direction, Dimension: traffic.Interface}, selection)
+	for index := 0; err == nil && index < len(tables); index++ {
+		t := tables[index]
+		if epochCount := periods[index].epochs().EpochCount() - t.coverage.Missing[edge.ID].EpochCount; epochCount > 0 && t.coverage.Covered.Contains(uint32(edge.ID)) {
+			sum := aggregate.SumTotals(t.entries)
+			return coverage.NewLoad(sum.Packets.Value/float64(epochCount), sum.Bytes.Value/float64(epochCount)), nil
+		}
+	}
+	return coverage.Load{}, err
+}
+
+// addLateConflict degrades an edge that t lacks because it is in conflict with a deleted summary, which the epoch's own table
+// goes on counting. load is that of the deleted summary, and volumes the sum of the edge's others.
+func (t *table) addLateConflict(tableID traffic.TableID, id traffic.EdgeID, volumes summary.Volumes, load coverage.Load) {
+	refused := volumes[tableID.Direction]
+	gap, lost := t.coverage.Missing[id], coverage.Volume{float64(refused.PacketCount), float64(refused.ByteCount)}
+	delete(t.coverage.Missing, id)
+	t.scopes.Packets.Loss.Value += lost[coverage.PacketsIndex]
+	t.scopes.Bytes.Loss.Value += lost[coverage.BytesIndex]
+	gap.LostPackets, gap.IsLossEstimated = refused.PacketCount, true
+	if refused.PacketCount == 0 {
+		lost, gap.IsLossEstimated = load.SumVolume(), load.IsKnown()
+		gap.UnreportedPackets = uint64(lost[coverage.PacketsIndex])
+	} else if tableID.Dimension == traffic.Interface {
+		entry := aggregate.NewLossEntry(id, lost)
+		index, _ := slices.BinarySearchFunc(t.entries, entry.Key, func(other summary.Entry, key traffic.Key) int { return other.Key.Compare(key) })
+		if t.entries = slices.Insert(t.entries, index, entry); len(t.keyThresholds) > 0 {
+			t.keyThresholds = slices.Insert(t.keyThresholds, index, threshold{})
+		}
+	}
+	t.coverage.Degraded[id] = gap
+	for measure := range lost {
+		t.coverage.LostVolume[measure] += lost[measure]
+	}
 }
 
 func (t *table) addLateEpochCounts(counts map[uint32]uint32) {

@@ -75,7 +75,7 @@ func (s *Snapshot) omitReassigned(t *table, p period, scope aggregate.Scope) {
 	t.scopes = t.scopes.AddReassigned(summary.Counts{
 		Packets: interval.Estimate{Value: t.scopes.Packets.Total}, Bytes: interval.Estimate{Value: t.scopes.Bytes.Total},
 	})
-	t.coverage.MarkUncounted(t.coverage.CoveredVolume)
+	t.coverage.MarkReassigned(t.coverage.CoveredVolume)
 	expected := s.loadRoster(reassigned.held).Expect(scope)
 	// An edge that is exempt from the direction can count it all the same, and the table then needs a degraded edge.
 	isExempt := func(edge traffic.Edge) bool { return !edge.HasTraffic(s.request.Direction) }

@@ -76,6 +76,11 @@ func readConflicts(db pebble.Reader, first, last traffic.Epoch) (map[traffic.Epo
 	return conflicts, errors.Join(err, iterator.Close())
 }
 
+// isUnreported reports whether edge is in a conflict whose refused summaries have no counts in direction.
+func (c epochConflicts) isUnreported(edge traffic.EdgeID, direction traffic.Direction) bool {
+	return c.edges != nil && c.edges.Contains(uint32(edge)) && c.volumes[edge][direction].PacketCount == 0
+}
+
 // addConflicts degrades the counted edges of facts that are in conflict, and adds their refused summaries as counted loss.
 func (r *spanReader) addConflicts(facts *epochFacts, conflicts epochConflicts) {
 	if conflicts.edges == nil || facts.counted == nil {
@@ -84,6 +89,9 @@ func (r *spanReader) addConflicts(facts *epochFacts, conflicts epochConflicts) {
 	edges := roaring.And(conflicts.edges, facts.counted)
 	for index, reason := range gapReasons {
 		if reason.IsDegradation() && facts.gaps[index] != nil {
+			if reason != traffic.ReasonCountedLoss {
+				r.unbounded.Or(roaring.And(facts.gaps[index], edges))
+			}
 			facts.gaps[index] = coverage.SubtractEdges(facts.gaps[index], edges) // An edge has one reason in an epoch.
 		}
 	}

@@ -86,7 +86,11 @@ type Selection struct {
 	covered     *roaring.Bitmap
 	exemptCount int
 	losses      map[traffic.EdgeID]*samplerow.Totals
-	limits      map[limitsKey]*samplerow.Limits
+	// unreported has the totals of the epochs in which a second host of the edge has stated no counts.
+	unreported map[traffic.EdgeID]*samplerow.Totals
+	// unbounded has the edges whose conflict has replaced a reason without an estimate of its loss.
+	unbounded *roaring.Bitmap
+	limits    map[limitsKey]*samplerow.Limits
 }
 
 // limitsKey groups the edge-epochs whose weights one samplerow.Limits bounds.
@@ -108,6 +112,7 @@ func newSelection(db pebble.Reader, scope Scope) *Selection {
 	return &Selection{
 		db: db, scope: scope, covered: roaring.New(), limits: map[limitsKey]*samplerow.Limits{},
 		Unobserved: map[traffic.FieldSet][]Gap{}, EdgeTotals: map[traffic.EdgeID]*samplerow.Totals{}, losses: map[traffic.EdgeID]*samplerow.Totals{},
+		unreported: map[traffic.EdgeID]*samplerow.Totals{}, unbounded: roaring.New(),
 	}
 }
 
@@ -152,6 +157,10 @@ func (s *Selection) addSpan(span *Selection) {
 	for edge, totals := range span.losses {
 		addEdgeTotals(s.losses, edge, totals)
 	}
+	for edge, totals := range span.unreported {
+		addEdgeTotals(s.unreported, edge, totals)
+	}
+	s.unbounded.Or(span.unbounded)
 	for key, limits := range span.limits {
 		s.addLimits(key, limits)
 	}
@@ -226,7 +235,7 @@ func (s *Selection) ProveCoverage(expected coverage.Expected, count *Count, gapL
 			tally.AddMissing(edge, gap.Reason, epochCount)
 			continue
 		}
-		loss := coverage.Loss{Reason: gap.Reason}
+		loss := coverage.Loss{Reason: gap.Reason, IsLossEstimated: gap.Reason == traffic.ReasonIdentityConflict && !s.unbounded.Contains(uint32(gap.Edge))}
 		if t := s.losses[gap.Edge]; hasLoss.CheckedAdd(uint32(gap.Edge)) && t != nil {
 			loss.LostPackets, loss.LostSamples, loss.ExcessPackets = t[samplerow.TotalLostPackets], t[samplerow.TotalLostSamples], t[samplerow.TotalExcessPackets]
 			loss.UnsampledPackets = float64(min(t[samplerow.TotalUnsampledPackets], t[samplerow.TotalPackets]))
@@ -237,6 +246,10 @@ func (s *Selection) ProveCoverage(expected coverage.Expected, count *Count, gapL
 			}
 		}
 		tally.AddLoss(edge, loss, epochCount, 1)
+	}
+	for _, edge := range slices.Sorted(maps.Keys(s.unreported)) {
+		tally.LostVolume[coverage.PacketsIndex] += float64(s.unreported[edge][samplerow.TotalPackets])
+		tally.LostVolume[coverage.BytesIndex] += float64(s.unreported[edge][samplerow.TotalBytes])
 	}
 	return tally.Prove(expected, s.scope.Last > s.scope.First)
 }

@@ -212,7 +212,8 @@ func (r *spanReader) readSegment(segment storedSegment, epochs *[samplerow.Minut
 		if reason != "" {
 			facts.addGap(reason, edges)
 		}
-		if edges != stored && !r.scope.SkipsSections || reason != "" || r.scope.SumsEdges {
+		conflicted := r.conflicts[segment.id.minute+traffic.Epoch(offset)].edges
+		if edges != stored && !r.scope.SkipsSections || reason != "" || r.scope.SumsEdges || conflicted != nil && conflicted.Intersects(edges) {
 			unsummed[offset] = unite(unsummed[offset], edges)
 			continue
 		}
@@ -263,6 +264,9 @@ func (r *spanReader) sumPages(segment storedSegment, edges *epochEdges, minTier 
 		sums[key].Add(&section.Totals)
 		if section.Degradation != samplerow.NotDegraded {
 			addEdgeTotals(r.losses, section.Edge, &section.Totals)
+		}
+		if r.conflicts[segment.id.minute+traffic.Epoch(section.EpochOffset)].isUnreported(section.Edge, r.scope.Direction) {
+			addEdgeTotals(r.unreported, section.Edge, &section.Totals)
 		}
 		if r.scope.SumsEdges {
 			addEdgeTotals(r.EdgeTotals, section.Edge, &section.Totals)
