@@ -19,7 +19,7 @@ None of the rejected ones was built. They were judged by what they can promise.
 
 `customer.CompareOwners` finds the losing and gaining customers in one pass over both maps, with nested prefixes, ports and `none`. The schema stores both sets, since old maps are deleted. A pending map that is replaced passes its sets on, because an edge may count under it.
 
-The omitted sum goes into `interval.Scope.Undecided`, which history and the replies of shards already carry. A field of its own would have changed both formats. The price is that a customer who was changed within two days, or later, also gets the undecided fragments of shared addresses in its upper bound. In return, unchanged customers no longer get those in a range over several maps.
+The omitted sum first went into `interval.Scope.Undecided`, which history and the replies of shards already carried. That widened the bounds of unchanged customers who share an address, so it now has the field `Reassigned`. A customer who was changed within two days, or later, also gets the undecided fragments of shared addresses in its upper bound. In return, unchanged customers no longer get those in a range over several maps.
 
 The two days bound the maps that a query must consider. An edge that is cut off for longer has lost its first day anyway.
 

@@ -33,7 +33,6 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | D3, the rest | A NetFlow loss or change of rate that shows over an hour later leaves earlier epochs unmarked. | `TestKnownBugRateThatIsAnnouncedAfterAnHourLeavesEarlierEpochsComplete` | [Evidence now survives restarts](bugs/r5-inputs-1-2-13-15-18-discontinuities.md). No longer reach was tried. |
 | reports-11, the rest | A NetFlow byte counter that wraps to a plausible value is counted short. | `TestKnownBugPlausibleWrapOfAByteCounterIsComplete` | [An evident wrap now degrades the epoch](bugs/r5-reports-3-4-9-11-14-records.md). |
 | inputs-17, the rest | The upper bound for an exporter that has just gone silent assumes its usual load. | `TestKnownBugSilentAgentHasItsUsualLoadUntilItIsDead` | [Going missing at once](silent-streams.md) drops the counts of every edge with an idle link. |
-| tstate-3, the rest | After a late customer map, the upper bound that a customer's token reads can be too low. | `TestCustomerTokenReadsNoOtherTrafficUnderALateMap` | [The valid bound gave away other customers' traffic](bugs/r5-tstate-3-token-reads-other-traffic.md). |
 | operator-2, the rest | After a restore, an edge that is down has the labels of the backup. | `TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown` | [Running edges now declare them again](bugs/r5-operator-2-record-8-labels-after-a-restore.md). |
 | D5 | A recovery with too low a `--shards` gives complete answers without the omitted shard. | Scenario `shard-left-out-by-a-false-count-becomes-a-copy` | No fix was tried. Edges could report the shards that they know. |
 | D15 | A container without `--runtime-directory` can forget its failed first starts, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | No fix was tried. |

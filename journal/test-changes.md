@@ -148,4 +148,4 @@ The other 171 covered cases, on alerts, outages, rates and limits, were not read
 
 ## A check that became weaker after 069217c1
 
-`checkShares` of the model had asserted the wrong share of tstate-1. Its replacement accepts a range for a partial answer with a late customer map, and that range includes the old value. Two readers who did not write it found it weaker, and it has not been tightened. The model would therefore miss a return of that bug, which only its scenarios and its unit test catch. An exact check needs the model to know which customers each map has changed.
+`checkShares` of the model had asserted the wrong share of tstate-1. Its replacement accepts a range for a partial answer with a late customer map, and that range includes the old value. Two readers who did not write it found it weaker, and it was then tightened: the share must lack at least the traffic that a covered edge has counted for the wrong customer, which excludes the old value. The same check now expects a clone without counts to weigh as much as its edge, where it expected the share 1 with `load_unknown`.

@@ -10,8 +10,6 @@
 
 **Tests.** `TestReassignedTrafficIsUncountedBesideCountedLoss`, and the shares in the three scenarios `*-costs-only-the-changed-customers`.
 
-**Cost.** If another gap makes the answer of an unchanged customer partial, its share also lacks the other customers' omitted traffic. A shard sends only the sum of its uncounted traffic.
+**A regression of that fix.** If another gap made the answer of an unchanged customer partial, its share also lacked the other customers' omitted traffic: 0.27 for a true 0.88. A shard sent only the sum of its uncounted traffic. It now sends and stores the reassigned part too, which such an answer counts. `TestLateMapLeavesTheBoundsAndTheShareOfAnUnchangedCustomer` shows it.
 
 **Rejected.** Giving the late map precedence over counted loss would make an unchanged customer's answer complete despite that loss.
-
-**Not fixed.** The omitted traffic is also in the upper bound of an unchanged customer that shares an address, since one field holds it and the undecided fragments. A customer's token so shows other customers' traffic on the late edges: 160 packets had the upper bound 126,017 beside a customer with 124,432. A changed customer needs that bound. `TestKnownBugLateMapAddsOtherTrafficToTheBoundOfASharedAddress` shows it.

@@ -6,8 +6,12 @@
 
 **Cause.** The [fix of late maps](../late-customer-maps.md) adds the omitted traffic to the undecided loss, and a token got an operator's bounds.
 
-**Fix.** `customerBackend` sets `Request.IsRestricted`. If a row of such a request has undecided loss, a map has changed, and an edge is degraded, the engine removes that loss from the bounds. The answer is partial, also for an unchanged customer who shares an address, and a percentile takes the step as a gap. An operator's answers are unchanged.
+**First fix, replaced.** The engine took all undecided loss out of a token's bounds whenever a map had changed and an edge was degraded. The upper bound then did not hold and did not say so, and an unchanged customer who shares an address got a partial answer.
 
-**Test.** `TestCustomerTokenReadsNoOtherTrafficUnderALateMap`. Without the fix, all six reads of both affected customers fail it.
+**Fix.** `interval.Scope.Reassigned` holds the omitted traffic apart from the undecided fragments, in history and in the shards' replies. An unchanged customer owns none of it, whoever asks. For a changed customer's token, the engine leaves it out and sets `upper_unknown`. CSV and Parquet then have no upper bound, and a percentile takes the step as a gap.
 
-**Cost.** The token's upper bound no longer holds in such an answer. It also loses the fragments of shared addresses, since both are in one field. Counted loss hides the reason of a late map, so the test is for any degraded edge and not for `configuration_mismatch`. An operator still gets the wide bound for an unchanged customer who shares an address.
+**Rejected.** A huge number as the upper bound would have reached every format without further code, and would have flattened each chart.
+
+**Tests.** `TestCustomerTokenReadsNoOtherTrafficUnderALateMap`, `TestLateMapLeavesTheBoundsAndTheShareOfAnUnchangedCustomer`.
+
+**Cost.** 16 bytes in each scope in memory, and stored fields only in a table with a late map. A program that ignores `upper_unknown` sees only `partial`, as for a missing edge.
