@@ -16,9 +16,9 @@ const (
 // Volume is an amount of traffic in each measure.
 type Volume [MeasureCount]float64
 
-func (v Volume) addScaled(other Volume, factor float64) Volume {
+func (v Volume) add(other Volume) Volume {
 	for measure := range v {
-		v[measure] += factor * other[measure]
+		v[measure] += other[measure]
 	}
 	return v
 }

@@ -129,7 +129,7 @@ func (t *Tally) AddStatus(edge *traffic.Edge, status Status) {
 		t.AddExempt(edge, 1)
 	case status.Missing == "":
 		t.Covered.Add(uint32(edge.ID))
-		t.CoveredVolume = t.CoveredVolume.addScaled(status.Load.SumVolume(), 1)
+		t.CoveredVolume = t.CoveredVolume.add(status.Load.SumVolume())
 		t.AddLoss(edge, status.Loss, 1, 1)
 		t.MarkReassigned(status.Reassigned)
 	default:
@@ -195,9 +195,9 @@ func (t *Tally) Add(other Tally) {
 	for id, load := range other.Loads {
 		t.Loads[id] = t.Loads[id].Add(load)
 	}
-	t.CoveredVolume = t.CoveredVolume.addScaled(other.CoveredVolume, 1)
-	t.LostVolume = t.LostVolume.addScaled(other.LostVolume, 1)
-	t.ReassignedVolume = t.ReassignedVolume.addScaled(other.ReassignedVolume, 1)
+	t.CoveredVolume = t.CoveredVolume.add(other.CoveredVolume)
+	t.LostVolume = t.LostVolume.add(other.LostVolume)
+	t.ReassignedVolume = t.ReassignedVolume.add(other.ReassignedVolume)
 	t.ExemptCount += other.ExemptCount
 }
 
