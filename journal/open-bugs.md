@@ -65,7 +65,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | K30, alerts-20 | A suspended announcer withdraws no Flowspec route. | `TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem` | [A route has no lifetime](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md). The hung disk is fixed. |
 | reports-5 | Routes stay if a reload of ExaBGP removes the announcer. | `TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem` | [ExaBGP closes the pipe first](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md), so no command can arrive. |
 | K3, the rest | A host cannot join for the first time while its disk hangs. | `TestKnownBugFirstJoinWaitsForADiskThatHangs` | [Other starts and stops are fixed](bugs/r5-core-11-edge-waits-for-a-hung-disk.md). Without a stored request, a restart would enroll the host twice. |
-| K52, limits-11 | The copy to a returning coordinator never finishes while elections recur. | None | No fix was tried. [Keeping the staged ranges](returning-member.md) is proposed. |
+| K52, the rest | The copy to a returning coordinator starts again whenever either end restarts. | `TestKnownBugTransferStartsAgainAfterItsReceiverRestarts` | [It now outlasts elections](bugs/r5-limits-11-transfer-outlasts-elections.md). Keeping the staged ranges was not built. |
 | K55, limits-15 | A recovered coordinator that restarts before the others have joined waits for them. | Scenario `limit-restarted-copy-waits-for-its-members` | The proposed fix was rejected: a rolled-back disk would lead alone. |
 | K51 | A slow leader that uses a whole core keeps the lead. | `TestOnePauseOrOwnLoadMakesNoMemberSlow` asserts the cause. | [Only a leader that gets little run time hands over](slow-leader.md). |
 | J31, limits-16, D50 | Very slow links between coordinators prevent a customer map's upload, or an election. | `TestLimitRoundTripOfEightSecondsPreventsALastingLeader` shows the election. None shows the upload. | [Longer election timeouts](bugs/K39-elections-on-slow-links.md) failed. Smaller chunks were not tried. |

@@ -47,6 +47,6 @@ With 94e35a2e as the sender, and as the receiver, a state of 200 MiB took 209 an
 
 ## What is left
 
-- An interrupted transfer starts again. The staged tables could be kept, and compared in place of the ranges that they replace.
+- A transfer that a restart interrupts starts again. The staged tables could be kept, and compared in place of the ranges that they replace.
 - Both scans take time in proportion to the store. If the shard writes over 4 GiB of log meanwhile, the member needs another transfer, and may never catch up. The leader could track the ranges that commands touch during a transfer, and compare only those in a second pass.
 - Minutes are kept for two days, so after 48 hours all of them are new. The saving is the hours, five-minute periods and days.

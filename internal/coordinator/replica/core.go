@@ -98,6 +98,8 @@ type core struct {
 	// applied and membership are what Raft knows of the state, which may be further ahead.
 	applied    position
 	membership *replicapb.Membership
+	// rejectedSnapshot, unless nil, has been installed from a sender that no longer led.
+	rejectedSnapshot *replicapb.AppliedState
 	// peers holds the senders seen so far, by Raft ID.
 	peers     map[uint64]peer
 	tickCount uint64
@@ -267,6 +269,24 @@ func (c *core) handleInstalled(envelope *replicapb.Envelope, message *raftpb.Mes
 		message.Snapshot = buildSnapshot(at, state.Membership)
 		c.receive(envelope, message)
 	}
+	if c.rejectedSnapshot = nil; c.raft != nil && c.raft.BasicStatus().GetCommit() < state.Position.GetIndex() {
+		c.rejectedSnapshot = state
+	}
+}
+
+// reuseSnapshot answers a MsgSnap with c.rejectedSnapshot, and reports whether it has. A transfer would
+// take time in proportion to the store, and so might end after the next election again.
+func (c *core) reuseSnapshot(envelope *replicapb.Envelope, message *raftpb.Message) bool {
+	// The reply counts as this member's progress, so the sender must have applied that index itself.
+	index := c.rejectedSnapshot.GetPosition().GetIndex()
+	if index <= c.raft.BasicStatus().GetCommit() || index > message.GetSnapshot().GetMetadata().GetIndex() {
+		return false
+	}
+	// Raft can also reject the present leader's message, as when the state's membership lacks this member.
+	if c.handleInstalled(envelope, message, c.rejectedSnapshot); message.GetTerm() == c.raft.BasicStatus().GetTerm() {
+		c.rejectedSnapshot = nil
+	}
+	return true
 }
 
 // handleSnapshotSent ends the transfer that a MsgSnap requested.

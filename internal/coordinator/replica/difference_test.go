@@ -196,6 +196,70 @@ func TestMemberOfAnEarlierReleaseGetsTheWholeState(t *testing.T) {
 	}
 }
 
+// holdTransfers counts the steps of node's transfers, and blocks those after freeStepCount until isOpen is set.
+func holdTransfers(node *Node, stepCount *atomic.Int64, freeStepCount int64, isOpen *atomic.Bool) {
+	node.SetTransferGate(func(context.Context) error {
+		for isHeld := stepCount.Add(1) > freeStepCount; isHeld; {
+			isHeld = !isOpen.Load() && sleep(node.ctx, time.Millisecond)
+		}
+		return nil
+	})
+}
+
+func TestTransferOutlastsAnElection(t *testing.T) {
+	c, leader, m := startFilledCluster(t)
+	c.outrunMember(leader, m)
+	senders := slices.DeleteFunc(slices.Clone(c.members), func(other *testMember) bool { return other == m })
+	var stepCounts [2]atomic.Int64
+	var isOpen atomic.Bool
+	for index, sender := range senders {
+		holdTransfers(sender.node, &stepCounts[index], 50, &isOpen)
+	}
+	c.start(m)
+	waitUntil(t, "the transfer is held", func() bool { return stepCounts[0].Load() > 50 || stepCounts[1].Load() > 50 })
+	nextIndex := 0
+	if stepCounts[0].Load() > 50 {
+		nextIndex = 1
+	}
+	next, nextID := senders[nextIndex], uint64(0)
+	next.node.step(func(c *core) { nextID = c.id() })
+	waitUntil(t, "the other member leads", func() bool {
+		senders[1-nextIndex].node.step(func(c *core) { c.raft.TransferLeader(nextID) })
+		return next.node.IsLeader()
+	})
+	c.propose(next, 5)
+	isOpen.Store(true)
+	c.waitForVoters(c.members...)
+	c.verify(c.members...)
+	if stepCount := stepCounts[nextIndex].Load(); stepCount > 0 {
+		t.Errorf("the new leader has sent %d chunks of a second transfer, expected none", stepCount)
+	}
+}
+
+func TestKnownBugTransferStartsAgainAfterItsReceiverRestarts(t *testing.T) {
+	c, leader, m := startFilledCluster(t)
+	c.outrunMember(leader, m)
+	c.erase(m)
+	var stepCount atomic.Int64
+	var isOpen atomic.Bool
+	for _, sender := range c.members {
+		if sender != m {
+			holdTransfers(sender.node, &stepCount, 3, &isOpen)
+		}
+	}
+	c.start(m)
+	waitUntil(t, "three chunks have been sent", func() bool { return stepCount.Load() > 3 })
+	earlierBytes := c.sumSentBytes()
+	c.kill(m)
+	c.start(m)
+	isOpen.Store(true)
+	c.waitForVoters(m)
+	c.verify(m)
+	if sentBytes := c.sumSentBytes() - earlierBytes; sentBytes < 3e6 {
+		t.Errorf("only %.0f bytes followed the restart: K52 is fixed, so assert that and delete its known issue", sentBytes)
+	}
+}
+
 func TestAnyMemberMayRestartDuringATransfer(t *testing.T) {
 	for index, role := range []string{"leader", "follower", "receiver"} {
 		t.Run(role, func(t *testing.T) {
@@ -205,13 +269,7 @@ func TestAnyMemberMayRestartDuringATransfer(t *testing.T) {
 			var stepCount atomic.Int64
 			var isOpen atomic.Bool
 			for _, sender := range []*testMember{leader, follower} {
-				node := sender.node
-				node.SetTransferGate(func(context.Context) error {
-					for isHeld := stepCount.Add(1) > 50; isHeld; {
-						isHeld = !isOpen.Load() && sleep(node.ctx, time.Millisecond)
-					}
-					return nil
-				})
+				holdTransfers(sender.node, &stepCount, 50, &isOpen)
 			}
 			c.start(m)
 			waitUntil(t, "the transfer is held", func() bool { return stepCount.Load() > 50 })

@@ -43,6 +43,12 @@ func (t *simulatedTransfer) start(receiver *process) {
 	if receiver.isStaging || !receiver.core.isRecipient(t.envelope, decoded) {
 		return
 	}
+	var isReused bool
+	if receiver.step(func(c *core) { isReused = c.reuseSnapshot(t.envelope, decoded) }); isReused {
+		s.statistics["reused snapshots"]++
+		t.err = nil
+		return
+	}
 	receiver.isStaging = true
 	// One transfer in four has a member of release 94e35a2e at either end.
 	if s.random.IntN(4) > 0 {

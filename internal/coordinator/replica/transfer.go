@@ -48,22 +48,17 @@ func (n *Node) newTransferGate(ctx context.Context) func() error {
 	}
 }
 
-// sendSnapshot abandons the transfer when leadership changes.
-func (n *Node) sendSnapshot(message outgoing, leadershipChanged <-chan struct{}) {
+// sendSnapshot goes on after a change of leader, since the state has only committed entries.
+func (n *Node) sendSnapshot(message outgoing) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
-	n.workers.Go(func() {
-		select {
-		case <-leadershipChanged:
-			cancel()
-		case <-ctx.Done():
-		}
-	})
 	start := time.Now()
 	sender := snapshotSender{node: n, waitForGate: n.newTransferGate(ctx)}
 	err := sender.sendState(ctx, message)
-	n.config.Logger.Info("snapshot transfer ended", "address", message.address, "duration", time.Since(start),
-		"sent_bytes", sender.sentBytes, "skipped_bytes", sender.skippedBytes, "error", err)
+	if status.Code(err) != codes.Aborted {
+		n.config.Logger.Info("snapshot transfer ended", "address", message.address, "duration", time.Since(start),
+			"sent_bytes", sender.sentBytes, "skipped_bytes", sender.skippedBytes, "error", err)
+	}
 	if err != nil {
 		sleep(ctx, snapshotBackoff)
 	}
@@ -217,17 +212,20 @@ func (n *Node) receiveSnapshot(receive func() (*replicapb.Chunk, error), stage f
 	if err != nil {
 		return err
 	}
-	var isRecipient bool
+	if !n.stagingMutex.TryLock() {
+		return status.Errorf(codes.Aborted, "member %s is receiving another snapshot", n.config.Self.Name)
+	}
+	defer n.stagingMutex.Unlock()
+	var isRecipient, isReused bool
 	n.step(func(c *core) {
 		isRecipient = message.GetType() == raftpb.MsgSnap && c.isRecipient(first.Envelope, message)
+		isReused = isRecipient && c.reuseSnapshot(first.Envelope, message)
 	})
 	if !isRecipient {
 		return fmt.Errorf("member %s is not running with ID %d", n.config.Self.Name, message.GetTo())
+	} else if isReused {
+		return nil
 	}
-	if !n.stagingMutex.TryLock() {
-		return fmt.Errorf("member %s is receiving another snapshot", n.config.Self.Name)
-	}
-	defer n.stagingMutex.Unlock()
 	n.isStaging.Store(true)
 	defer n.isStaging.Store(false)
 	// A disk that fills up would also stop the other groups that share it.
