@@ -33,3 +33,17 @@ func NewValueRange(first, last uint64) ValueRange {
 func (r ValueRange) Contains(value Value) bool {
 	return r.First.Compare(value) <= 0 && value.Compare(r.Last) <= 0
 }
+
+// EncloseRanges returns the narrowest range that contains all of ranges, which is not empty.
+func EncloseRanges(ranges []ValueRange) ValueRange {
+	enclosing := ranges[0]
+	for _, values := range ranges[1:] {
+		if values.First.Compare(enclosing.First) < 0 {
+			enclosing.First = values.First
+		}
+		if values.Last.Compare(enclosing.Last) > 0 {
+			enclosing.Last = values.Last
+		}
+	}
+	return enclosing
+}

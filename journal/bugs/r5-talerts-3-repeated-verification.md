@@ -7,4 +7,12 @@
 - **Test:** `TestRepeatedVerificationDoesNotProveAHarmfulRuleByChance`.
 - **Result:** 1 and 0 routes in two runs, without growth. Without the resolvers, all 48 get theirs.
 - **Cost:** a verification of over five selections has up to twice the samples. I did not time it.
-- **Remaining:** the first verification, and a new leader's first, can still pass by its estimate. Requiring the bound there would refuse every idle victim. Selecting the baseline by the rule's protocol and ports would give far more samples of the matches; I did not build that.
+
+## The first verification
+
+That one, and a new leader's first, could still pass by its estimate. Requiring the bound there would refuse every idle victim.
+
+- **Fix:** each term has its own selection of the baseline, by its protocol, ports and flags. That has few packets, so the draw returns nearly every sample that the edges have of them, whatever the size of the batch. The selection of all packets gives only the totals.
+- **Test:** `TestFirstVerificationOfALargeBatchProvesNoHarmfulRule`. Without the fix, 2 of its 240 rules pass. The script gave no route in one run.
+- **Cost:** one more selection for each term and destination.
+- **Limit:** a service of which the edges themselves have no sample in the baseline is not seen. The signature then states that the samples cannot prove the 1%.

@@ -23,8 +23,10 @@ const (
 
 // DrawQuery is draw.Query. That package documents the fields of all these messages.
 type DrawQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Selections    []*DrawSelection       `protobuf:"bytes,1,rep,name=selections,proto3" json:"selections,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Selections []*DrawSelection       `protobuf:"bytes,1,rep,name=selections,proto3" json:"selections,omitempty"`
+	// The indexes of the selections with MayReadRows. An edge ignores them, and so does a shard of an earlier release.
+	RowIndexes    []uint32 `protobuf:"varint,2,rep,packed,name=row_indexes,json=rowIndexes,proto3" json:"row_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -62,6 +64,13 @@ func (*DrawQuery) Descriptor() ([]byte, []int) {
 func (x *DrawQuery) GetSelections() []*DrawSelection {
 	if x != nil {
 		return x.Selections
+	}
+	return nil
+}
+
+func (x *DrawQuery) GetRowIndexes() []uint32 {
+	if x != nil {
+		return x.RowIndexes
 	}
 	return nil
 }
@@ -219,10 +228,13 @@ type DrawResult struct {
 	TopEdges []*DrawEdge `protobuf:"bytes,7,rep,name=top_edges,json=topEdges,proto3" json:"top_edges,omitempty"`
 	Missing  []*DrawEdge `protobuf:"bytes,8,rep,name=missing,proto3" json:"missing,omitempty"`
 	// Each of these has an element for each sample. An earlier release omits both.
-	IpLengths     []uint32 `protobuf:"varint,9,rep,packed,name=ip_lengths,json=ipLengths,proto3" json:"ip_lengths,omitempty"`
-	AbsenceMasks  []uint32 `protobuf:"varint,10,rep,packed,name=absence_masks,json=absenceMasks,proto3" json:"absence_masks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IpLengths    []uint32 `protobuf:"varint,9,rep,packed,name=ip_lengths,json=ipLengths,proto3" json:"ip_lengths,omitempty"`
+	AbsenceMasks []uint32 `protobuf:"varint,10,rep,packed,name=absence_masks,json=absenceMasks,proto3" json:"absence_masks,omitempty"`
+	// Only a shard sets these two, and not in an earlier release.
+	SubstitutedCount uint32  `protobuf:"varint,11,opt,name=substituted_count,json=substitutedCount,proto3" json:"substituted_count,omitempty"`
+	MaxRowWeight     float32 `protobuf:"fixed32,12,opt,name=max_row_weight,json=maxRowWeight,proto3" json:"max_row_weight,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DrawResult) Reset() {
@@ -325,6 +337,20 @@ func (x *DrawResult) GetAbsenceMasks() []uint32 {
 	return nil
 }
 
+func (x *DrawResult) GetSubstitutedCount() uint32 {
+	if x != nil {
+		return x.SubstitutedCount
+	}
+	return 0
+}
+
+func (x *DrawResult) GetMaxRowWeight() float32 {
+	if x != nil {
+		return x.MaxRowWeight
+	}
+	return 0
+}
+
 type DrawEdge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -389,11 +415,13 @@ var File_querypb_draw_proto protoreflect.FileDescriptor
 
 const file_querypb_draw_proto_rawDesc = "" +
 	"\n" +
-	"\x12querypb/draw.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"N\n" +
+	"\x12querypb/draw.proto\x12\x12sketchmon.query.v1\x1a\x12querypb/pull.proto\"o\n" +
 	"\tDrawQuery\x12A\n" +
 	"\n" +
 	"selections\x18\x01 \x03(\v2!.sketchmon.query.v1.DrawSelectionR\n" +
-	"selections\"\xf9\x01\n" +
+	"selections\x12\x1f\n" +
+	"\vrow_indexes\x18\x02 \x03(\rR\n" +
+	"rowIndexes\"\xf9\x01\n" +
 	"\rDrawSelection\x12\x1c\n" +
 	"\tdirection\x18\x01 \x01(\rR\tdirection\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x03R\vstartUnixMs\x12\x1f\n" +
@@ -408,7 +436,7 @@ const file_querypb_draw_proto_rawDesc = "" +
 	"\tDrawReply\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.sketchmon.query.v1.DrawResultR\aresults\x12\x1d\n" +
 	"\n" +
-	"call_count\x18\x02 \x01(\rR\tcallCount\"\xea\x02\n" +
+	"call_count\x18\x02 \x01(\rR\tcallCount\"\xbd\x03\n" +
 	"\n" +
 	"DrawResult\x12\x1d\n" +
 	"\n" +
@@ -425,7 +453,9 @@ const file_querypb_draw_proto_rawDesc = "" +
 	"\n" +
 	"ip_lengths\x18\t \x03(\rR\tipLengths\x12#\n" +
 	"\rabsence_masks\x18\n" +
-	" \x03(\rR\fabsenceMasks\"L\n" +
+	" \x03(\rR\fabsenceMasks\x12+\n" +
+	"\x11substituted_count\x18\v \x01(\rR\x10substitutedCount\x12$\n" +
+	"\x0emax_row_weight\x18\f \x01(\x02R\fmaxRowWeight\"L\n" +
 	"\bDrawEdge\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05total\x18\x02 \x03(\x01R\x05total\x12\x16\n" +

@@ -24,6 +24,8 @@ type Fleet struct {
 	Refuse func(traffic.EdgeID) traffic.Reason
 	// StartEpochs has the first epoch that an edge records, if it has restarted.
 	StartEpochs map[traffic.EdgeID]traffic.Epoch
+	// ReadRows is as in draw.Collector.
+	ReadRows draw.RowReader
 
 	memories []*samples.Memory
 	random   *rand.Rand
@@ -80,7 +82,7 @@ func (f *Fleet) RecordEpoch(epoch traffic.Epoch, probability float64, loads ...L
 // Draw answers query as one shard does.
 func (f *Fleet) Draw(query draw.Query) draw.Reply {
 	readLoads := func(draw.Period) map[traffic.EdgeID]pull.Commitment { return nil }
-	return draw.Collector{Edges: f.Edges, Send: f.answerCalls, ReadLoads: readLoads, Random: f.random}.Collect(query)
+	return draw.Collector{Edges: f.Edges, Send: f.answerCalls, ReadLoads: readLoads, ReadRows: f.ReadRows, Random: f.random}.Collect(query)
 }
 
 func (f *Fleet) answerCalls(calls []pull.Call) {

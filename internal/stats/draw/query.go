@@ -38,6 +38,8 @@ type Selection struct {
 	// SampleCount is the expected number of samples, unless the edges have fewer. With 0, the packets are only counted.
 	SampleCount int
 	IsBaseline  bool
+	// MayReadRows lets the stored sample rows of an edge stand in, if it lacks both this baseline and the first selection of the group.
+	MayReadRows bool
 }
 
 // Period is an epoch or a shorter window, in one direction. Of a window, an edge has only the samples of keys that have just risen.
@@ -70,6 +72,9 @@ type Reply struct {
 // Result describes one Selection on the edges that retain its period.
 type Result struct {
 	EdgeCount int
+	// SubstitutedCount further edges have the first selection of the group, or are in Samples and Total with the mean
+	// epoch of their last sample rows. It is 0 without Selection.MayReadRows.
+	SubstitutedCount int
 	// IsDegraded is set if one of those edges has lost packets or samples, or has cut off a field of packets that may be selected.
 	IsDegraded bool
 	// Total is from all the samples of the edges, drawn or not.
@@ -78,6 +83,8 @@ type Result struct {
 	Samples []Sample
 	// MaxWeight is the most that a Sample can weigh, on any of the edges.
 	MaxWeight float64
+	// MaxRowWeight is the same for sample rows, which MaxWeight omits.
+	MaxRowWeight float64
 	// TopEdges has the TopEdgeCount largest edges in each measure.
 	TopEdges []EdgeTotal
 	// Missing has the first few of the other edges.
@@ -93,10 +100,11 @@ type EdgeTotal struct {
 // Add merges the result of other edges into r.
 func (r *Result) Add(other *Result) {
 	r.EdgeCount += other.EdgeCount
+	r.SubstitutedCount += other.SubstitutedCount
 	r.IsDegraded = r.IsDegraded || other.IsDegraded
 	r.Total.Accumulate(&other.Total)
 	r.Samples = append(r.Samples, other.Samples...)
-	r.MaxWeight = max(r.MaxWeight, other.MaxWeight)
+	r.MaxWeight, r.MaxRowWeight = max(r.MaxWeight, other.MaxWeight), max(r.MaxRowWeight, other.MaxRowWeight)
 	r.TopEdges = append(r.TopEdges, other.TopEdges...)
 	for _, gap := range other.Missing {
 		r.AddMissing(gap.Edge, gap.Reason)

@@ -26,7 +26,9 @@ type Collector struct {
 	Send func([]pull.Call)
 	// ReadLoads returns the committed packets of each edge in a period that is an epoch.
 	ReadLoads func(Period) map[traffic.EdgeID]pull.Commitment
-	Random    *rand.Rand
+	// ReadRows is called only for a query with Selection.MayReadRows.
+	ReadRows RowReader
+	Random   *rand.Rand
 }
 
 // edgeState follows one edge through Collect.
@@ -39,6 +41,10 @@ type edgeState struct {
 	weightRatio float64
 	// hasTables is set if each sample is the row of a table.
 	hasTables bool
+}
+
+func (s *edgeState) hasResult(index int) bool {
+	return s.results != nil && s.results[index].EdgeCount > 0
 }
 
 // Collect asks every edge for its totals and an equal number of samples, and then the edges with the
@@ -63,12 +69,16 @@ func (c Collector) Collect(query Query) Reply {
 		}).Encode()
 	})
 	reply := Reply{Results: make([]Result, len(query)), CallCount: callCount}
+	stored, hasRows := c.drawRows(states, query)
 	currentIndex := 0
 	for index, selection := range query {
 		if !selection.IsBaseline {
 			currentIndex = index
 		}
 		reply.Results[index] = c.mergeEdges(states, index, currentIndex, len(query.findGroup(currentIndex)), totals[index].computeQuantum(selection.SampleCount))
+		if selection.MayReadRows {
+			reply.Results[index].addSubstitutes(&stored[index], states, index, currentIndex, hasRows)
+		}
 	}
 	return reply
 }
@@ -124,13 +134,13 @@ func selectCoarseEdges(states []*edgeState, query Query, totals []Result) (coars
 // mergeEdges returns the result of the selection at index, which is in the group of groupLength selections that begins at currentIndex.
 func (c Collector) mergeEdges(states []*edgeState, index, currentIndex, groupLength int, quantum float64) (merged Result) {
 	for _, state := range states {
-		if state.results == nil || state.results[index].EdgeCount == 0 {
+		if !state.hasResult(index) {
 			merged.AddMissing(state.Name, state.reason)
 			continue
 		}
 		// An edge speaks only for itself.
 		result := &state.results[index]
-		result.EdgeCount, result.TopEdges, result.Missing = 1, nil, nil
+		result.EdgeCount, result.SubstitutedCount, result.MaxRowWeight, result.TopEdges, result.Missing = 1, 0, 0, nil, nil
 		if state.hasTables {
 			result.splitRows(quantum, c.Random)
 		}

@@ -47,6 +47,15 @@ type Sample struct {
 	isIPv6      bool
 }
 
+// NewSample returns a sample with the value that readValue gives for each of Fields, and an unknown IP length.
+func NewSample(weight float64, readValue func(*traffic.Field) traffic.Value) Sample {
+	sample := Sample{Weight: weight}
+	for _, field := range definitions {
+		sample.setValue(field.ID, readValue(field))
+	}
+	return sample
+}
+
 // Value returns the value of one of Fields.
 func (s *Sample) Value(field traffic.Dimension) traffic.Value {
 	if field == traffic.DstAddr {

@@ -3,6 +3,7 @@ package draw
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,7 +23,10 @@ const (
 // Encode returns a querypb.DrawQuery.
 func (q Query) Encode() []byte {
 	var message querypb.DrawQuery
-	for _, s := range q {
+	for index, s := range q {
+		if s.MayReadRows {
+			message.RowIndexes = append(message.RowIndexes, uint32(index))
+		}
 		message.Selections = append(message.Selections, &querypb.DrawSelection{
 			Direction: uint32(s.Direction), StartUnixMs: s.Start.UnixMilli(), DurationMs: uint32(s.Duration.Milliseconds()),
 			Conditions: querypb.EncodeFilter(s.Filter), SampleCount: uint32(s.SampleCount), IsBaseline: s.IsBaseline,
@@ -56,7 +60,7 @@ func DecodeQuery(encoded []byte) (Query, error) {
 		case s.StartUnixMs < 0 || !period.IsWindow() && period != NewEpochPeriod(period.Direction, period.Epoch()):
 			return nil, fmt.Errorf("selection %d has %s from %d ms, expected an epoch or a shorter window", index, period.Duration, s.StartUnixMs)
 		}
-		query = append(query, Selection{period, filter, int(s.SampleCount), s.IsBaseline})
+		query = append(query, Selection{period, filter, int(s.SampleCount), s.IsBaseline, slices.Contains(message.RowIndexes, uint32(index))})
 	}
 	return query, nil
 }
@@ -66,6 +70,7 @@ func (r *Reply) Encode() ([]byte, error) {
 	message := querypb.DrawReply{CallCount: uint32(r.CallCount)}
 	for _, result := range r.Results {
 		encoded := &querypb.DrawResult{EdgeCount: uint32(result.EdgeCount), IsDegraded: result.IsDegraded, MaxWeight: float32(result.MaxWeight), Total: encodeCounts(result.Total)}
+		encoded.SubstitutedCount, encoded.MaxRowWeight = uint32(result.SubstitutedCount), float32(result.MaxRowWeight)
 		for index := range result.Samples {
 			encoded.Values = result.Samples[index].appendNumbers(encoded.Values)
 			encoded.Weights = append(encoded.Weights, float32(result.Samples[index].Weight))
@@ -146,6 +151,7 @@ func (d *decoder) decodeCounts(numbers []float64) (counts summary.Counts) {
 
 func (d *decoder) decodeResult(result *Result, message *querypb.DrawResult) {
 	*result = Result{EdgeCount: int(message.EdgeCount), IsDegraded: message.IsDegraded, MaxWeight: d.checkNumber(float64(message.MaxWeight)), Total: d.decodeCounts(message.Total)}
+	result.SubstitutedCount, result.MaxRowWeight = int(message.SubstitutedCount), d.checkNumber(float64(message.MaxRowWeight))
 	if !d.require(len(message.Values) == numbersPerSample*len(message.Weights)) {
 		return
 	}

@@ -22,8 +22,10 @@ const (
 
 // Class is packets that a rule must spare: all those of one destination, or its handshakes.
 type Class struct {
-	Filter    traffic.Filter
-	handshake handshake
+	Filter traffic.Filter
+	// TermFilters has, in a class of all packets, a part of Filter for each term, with all the packets that the term matches.
+	TermFilters []traffic.Filter
+	handshake   handshake
 }
 
 // handshake is one set of TCP flags with SYN that a rule matches. It is zero in the class of all packets.
@@ -39,8 +41,13 @@ func (c Class) IsHandshake() bool { return c.handshake != handshake{} }
 // Observation is the samples of a Class on every edge.
 type Observation struct {
 	Class
-	// Earlier is from Signature.BaselineEpoch. Other is from another baseline, and only needed for handshakes.
-	Earlier, Other Traffic
+	// Earlier is from Signature.BaselineEpoch, and Recent has the later samples of the edges that lack it.
+	// Other is from another baseline, and only needed for handshakes.
+	Earlier, Recent, Other Traffic
+	// Matches has Earlier under each of TermFilters. Those few packets are hardly thinned, however many rules share a draw.
+	Matches []Traffic
+	// IsCoarse is set if the sample rows of a missing edge can hide more matches than the samples of the others.
+	IsCoarse bool
 }
 
 // parseTerms returns the conditions of the printed terms.
@@ -69,12 +76,13 @@ func (s *Signature) ListClasses() (classes []Class) {
 		first := len(classes)
 		classes = append(classes, Class{Filter: filter})
 		for _, t := range terms {
+			classes[first].TermFilters = append(classes[first].TermFilters, slices.Concat(filter, t.encloseConditions()))
 			lengths := t.conjunction[traffic.PacketLength]
 			hasOptions := lengths == nil || slices.ContainsFunc(lengths, func(r traffic.ValueRange) bool { return r.Last.Low-1 > maxBareBytes })
 			for _, flags := range t.conjunction[traffic.TCPFlags] {
 				key := handshake{flags, hasOptions}
 				if (flags.First.Low-1)&traffic.FlagSYN != 0 && !slices.ContainsFunc(classes[first:], func(c Class) bool { return c.handshake == key }) {
-					classes = append(classes, Class{append(slices.Clip(filter), traffic.Condition{Field: traffic.TCPFlags.Fields()[0], Values: flags}), key})
+					classes = append(classes, Class{Filter: append(slices.Clip(filter), traffic.Condition{Field: traffic.TCPFlags.Fields()[0], Values: flags}), handshake: key})
 				}
 			}
 		}
@@ -92,25 +100,62 @@ func (s *Signature) ListClasses() (classes []Class) {
 	return classes
 }
 
+// encloseConditions returns a filter on the transport header that every packet meets which t matches.
+func (t *term) encloseConditions() (filter traffic.Filter) {
+	for _, field := range []traffic.Dimension{traffic.Protocol, traffic.SrcPort, traffic.DstPort, traffic.TCPFlags} {
+		if ranges := t.conjunction[field]; ranges != nil {
+			filter = append(filter, traffic.Condition{Field: field.Fields()[0], Values: traffic.EncloseRanges(ranges)})
+		}
+	}
+	return filter
+}
+
 // tally is some packets, and those of them that a rule matches.
 type tally struct {
 	hits, total interval.Estimate
-	maxWeight   float64
+	// maxWeight is that of the samples of total, and maxHitWeight of those of hits.
+	maxWeight, maxHitWeight float64
 }
 
 // tallies is indexed by any property of the packets.
 type tallies[K comparable] map[K]tally
 
-func (t tallies[K]) addTraffic(period Traffic, terms []*term, readKey func(*draw.Sample) K) {
-	for index := range period.Samples {
-		sample := &period.Samples[index]
+func (t tallies[K]) addObservation(o Observation, terms []*term, readKey func(*draw.Sample) K) {
+	var maxHitWeight float64
+	for _, matches := range o.Matches {
+		maxHitWeight = max(maxHitWeight, matches.MaxWeight)
+	}
+	addSample := func(sample *draw.Sample, isInTotal, isHit bool, hitWeight float64) {
 		key := readKey(sample)
 		sum := t[key]
-		sum.total, sum.maxWeight = sum.total.Add(sample.Estimate(traffic.Packets)), max(sum.maxWeight, period.MaxWeight)
-		if matchesAny(terms, point{Sample: sample, isEarlier: true}) {
+		if sum.maxWeight, sum.maxHitWeight = max(sum.maxWeight, o.Earlier.MaxWeight, hitWeight), max(sum.maxHitWeight, maxHitWeight, hitWeight); isInTotal {
+			sum.total = sum.total.Add(sample.Estimate(traffic.Packets))
+		}
+		if isHit {
 			sum.hits = sum.hits.Add(sample.Estimate(traffic.Packets))
 		}
 		t[key] = sum
+	}
+	findTerm := func(sample *draw.Sample) int {
+		return slices.IndexFunc(terms, func(t *term) bool { return t.matches(point{Sample: sample, isEarlier: true}, 0) })
+	}
+	for index := range o.Earlier.Samples {
+		// A sample that lacks a field may match although a filter on that field rejects it.
+		if sample := &o.Earlier.Samples[index]; o.Matches == nil || sample.Unobserved != 0 {
+			addSample(sample, true, findTerm(sample) >= 0, o.Earlier.MaxWeight)
+		} else {
+			addSample(sample, true, false, 0)
+		}
+	}
+	for index := range o.Recent.Samples {
+		addSample(&o.Recent.Samples[index], true, findTerm(&o.Recent.Samples[index]) >= 0, o.Recent.MaxWeight)
+	}
+	for termIndex, matches := range o.Matches {
+		for index := range matches.Samples {
+			if sample := &matches.Samples[index]; sample.Unobserved == 0 && findTerm(sample) == termIndex {
+				addSample(sample, false, true, 0)
+			}
+		}
 	}
 }
 
@@ -118,7 +163,8 @@ func (t tallies[K]) addTraffic(period Traffic, terms []*term, readKey func(*draw
 func (t tallies[K]) boundShare(key K) Share {
 	sum := t[key]
 	c := comparison{tailProbability: interval.TailProbability / float64(max(len(t), 1))}
-	return c.boundCollateral(sum.hits, 1, Baseline{Traffic: Traffic{MaxWeight: sum.maxWeight}, Reference: interval.Count{Estimate: sum.total}})
+	reference := interval.Count{Estimate: sum.total, Scope: interval.Scope{Weight: sum.maxWeight}}
+	return c.boundCollateral(sum.hits, 1, Baseline{Traffic: Traffic{MaxWeight: sum.maxHitWeight}, Reference: reference})
 }
 
 // Verify changes the verdict from Attack to Unproved unless observations, one for each of ListClasses, show that the rule is harmless.
@@ -169,12 +215,12 @@ func findObjection(terms []*term, observations []Observation, needsBound bool) (
 	for index, o := range observations {
 		readHandshake := func(*draw.Sample) handshake { return o.handshake }
 		if o.IsHandshake() {
-			earlierHandshakes.addTraffic(o.Earlier, terms, readHandshake)
-			otherHandshakes.addTraffic(o.Other, terms, readHandshake)
+			earlierHandshakes.addObservation(o, terms, readHandshake)
+			otherHandshakes.addObservation(Observation{Earlier: o.Other}, terms, readHandshake)
 			continue
 		}
-		packets.addTraffic(o.Earlier, terms, readHandshake)
-		tenants.addTraffic(o.Earlier, terms, func(sample *draw.Sample) tenant { return tenant{index, sample.Value(traffic.Customer)} })
+		packets.addObservation(o, terms, readHandshake)
+		tenants.addObservation(o, terms, func(sample *draw.Sample) tenant { return tenant{index, sample.Value(traffic.Customer)} })
 	}
 	if share := packets.boundShare(handshake{}); !isHarmless(share) || needsBound && share.Upper >= maxCollateralShare {
 		return fmt.Sprintf("on all edges, it matches %s of the earlier packets of its destinations", share), true
@@ -184,6 +230,7 @@ func findObjection(terms []*term, observations []Observation, needsBound bool) (
 			return fmt.Sprintf("it matches over %g%% of the earlier packets of one of its destinations or customers", 100*maxCollateralShare), true
 		}
 	}
+	const coarseObjection = "the last sample rows of the missing edges are too few to prove that they carry no service that it matches"
 	for _, o := range observations {
 		_, hasEarlier := earlierHandshakes[o.handshake]
 		_, hasOther := otherHandshakes[o.handshake]
@@ -191,6 +238,9 @@ func findObjection(terms []*term, observations []Observation, needsBound bool) (
 		// Scanners send segments without options too, and an earlier part of the attack can be in one baseline.
 		case share.Lower >= maxCollateralShare && (o.handshake.hasOptions || !hasOther || otherHandshakes.boundShare(o.handshake).Lower >= maxCollateralShare):
 			return fmt.Sprintf("it matches %s of the earlier new connections of its destinations", share), false
+		case o.IsCoarse && !o.IsHandshake() && (len(packets) == 0 || packets.boundShare(handshake{}).Upper >= maxCollateralShare),
+			o.IsCoarse && o.IsHandshake() && (!hasEarlier || share.Upper >= maxCollateralShare):
+			return coarseObjection, false
 		case o.handshake.hasOptions && (!hasEarlier || share.Upper >= maxCollateralShare):
 			return "real handshakes can have these lengths, and its destinations had too few new connections to prove that theirs differ", false
 		}

@@ -1,6 +1,7 @@
 package signature_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -134,15 +135,17 @@ func TestProvedRuleSparesEveryServiceAndItsNewConnections(t *testing.T) {
 			collector, fleet := labelled.newCollector(t)
 			var subjects []evidence.Subject
 			for _, fields := range ruleFields {
-				subjects = append(subjects, evidence.Subject{
-					Fields: fields, Measure: traffic.Packets, Period: draw.NewEpochPeriod(traffic.Ingress, labelledEpoch), FirstEpoch: labelledEpoch,
-				})
+				subjects = append(subjects, newSubject(fields))
 			}
 			for _, test := range []struct {
 				scope aggregate.Scope
 				// reason is why the first edge does not answer.
-				reason traffic.Reason
-			}{{}, {scope: aggregate.Scope{Region: "fra"}}, {reason: pull.ReasonUnreachable}} {
+				reason  traffic.Reason
+				hasRows bool
+			}{{}, {scope: aggregate.Scope{Region: "fra"}}, {reason: pull.ReasonUnreachable}, {reason: pull.ReasonUnreachable, hasRows: true}} {
+				if test.hasRows {
+					fleet.ReadRows = newRowReader(labelled.earlier, 5)
+				}
 				fleet.Refuse = func(edge traffic.EdgeID) traffic.Reason {
 					return map[traffic.EdgeID]traffic.Reason{0: test.reason}[edge]
 				}
@@ -150,7 +153,9 @@ func TestProvedRuleSparesEveryServiceAndItsNewConnections(t *testing.T) {
 				testkit.RequireNoError(t, err)
 				for index, outcome := range outcomes {
 					found := outcome.Signature
-					isExpected := labelled.isSeparable && test.reason == "" && (index == 0 || index == 1 && !strings.Contains(name, "carpet"))
+					// Rows have no IP length, which alone tells these SYNs from those of the missing edge's clients.
+					isCovered := test.reason == "" || test.hasRows && !strings.Contains(name, "SYNs")
+					isExpected := labelled.isSeparable && isCovered && (index == 0 || index == 1 && !strings.Contains(name, "carpet"))
 					if found.Verdict != signature.Attack {
 						if isExpected {
 							t.Errorf("%v in %+v: the verdict is %s, expected a proved rule: %s", ruleFields[index], test, found.Verdict, found.Summary)
@@ -168,26 +173,64 @@ func TestProvedRuleSparesEveryServiceAndItsNewConnections(t *testing.T) {
 	}
 }
 
-// Once a missing edge can be shown not to carry a destination, expect signature.Attack here, and delete the row in docs/known-issues.md.
-func TestKnownBugMissingIdleEdgeWithholdsEveryRoute(t *testing.T) {
-	web := attack.Load{Generate: generateClients(attack.Victim.String(), 0.1, 40), Rate: 8000, EdgeCount: labelledEdgeCount - 1}
-	flood := attack.Load{Generate: findShape("memcached"), Rate: 40_000, EdgeCount: labelledEdgeCount - 1}
-	collector, fleet := labelledTraffic{earlier: []attack.Load{web}, current: []attack.Load{web}, floods: []attack.Load{flood}}.newCollector(t)
-	subjects := []evidence.Subject{{
-		Fields:  map[traffic.Dimension]string{traffic.DstAddr: attack.Victim.String()},
-		Measure: traffic.Packets, Period: draw.NewEpochPeriod(traffic.Ingress, labelledEpoch), FirstEpoch: labelledEpoch,
-	}}
-	for _, test := range []struct {
-		reason   traffic.Reason
-		expected signature.Verdict
-	}{{"", signature.Attack}, {pull.ReasonUnreachable, signature.Unproved}} {
-		fleet.Refuse = func(edge traffic.EdgeID) traffic.Reason {
-			return map[traffic.EdgeID]traffic.Reason{labelledEdgeCount - 1: test.reason}[edge]
+// newRowReader returns the rows of an edge that has all of loads, each with weight.
+func newRowReader(loads []attack.Load, weight float64) draw.RowReader {
+	return func(query draw.RowQuery, visit func(traffic.EdgeID, *draw.Sample)) (draw.RowCoverage, error) {
+		random, edge := rand.New(rand.NewPCG(2, 2)), query.Edges[0].ID
+		for _, load := range loads {
+			for range int(load.Rate * traffic.EpochDuration.Seconds() / float64(load.EdgeCount) / weight) {
+				sample := load.Generate(random).ParseSample()
+				sample.Customer = cmp.Or(load.Customer, attack.CustomerID)
+				visit(edge, new(draw.NewSample(weight, func(field *traffic.Field) traffic.Value { return field.Read(&sample) })))
+			}
 		}
-		outcomes, _, err := collector.Collect(t.Context(), aggregate.Scope{}, subjects)
+		return draw.RowCoverage{HasEdge: map[traffic.EdgeID]bool{edge: true}, BoundWeight: func(traffic.Filter) float64 { return weight }}, nil
+	}
+}
+
+func newSubject(fields map[traffic.Dimension]string) evidence.Subject {
+	return evidence.Subject{Fields: fields, Measure: traffic.Packets, Period: draw.NewEpochPeriod(traffic.Ingress, labelledEpoch), FirstEpoch: labelledEpoch}
+}
+
+func TestRowsThatCouldHideAServiceProveNoRule(t *testing.T) {
+	labelled := listLabelledTraffic()["a resolver in another region"]
+	collector, fleet := labelled.newCollector(t)
+	fleet.Refuse = func(edge traffic.EdgeID) traffic.Reason {
+		return map[traffic.EdgeID]traffic.Reason{0: pull.ReasonUnreachable}[edge]
+	}
+	// The resolver has 20,000 packets, and so no row.
+	fleet.ReadRows = newRowReader(labelled.earlier, 50_000)
+	outcomes, _, err := collector.Collect(t.Context(), aggregate.Scope{}, []evidence.Subject{newSubject(map[traffic.Dimension]string{traffic.DstAddr: attack.Victim.String()})})
+	testkit.RequireNoError(t, err)
+	if found := outcomes[0].Signature; found.Verdict != signature.Unproved || !strings.Contains(found.Summary, "sample rows") {
+		t.Errorf("the verdict is %s, expected one that is unproved by the rows: %s", found.Verdict, found.Summary)
+	}
+}
+
+// Each victim has a resolver with 1.5% of its packets outside the alert's region. An estimate from 600 samples of all its packets can miss that.
+func TestFirstVerificationOfALargeBatchProvesNoHarmfulRule(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it searches 240 signatures")
+	}
+	var labelled labelledTraffic
+	var subjects []evidence.Subject
+	for index := range evidence.MaxSubjectCount {
+		victim := netip.AddrFrom4([4]byte{198, 18, 7, byte(index)})
+		replies := findShape("memcached").Modify(func(p *attack.Packet, _ *rand.Rand) { p.Destination = victim })
+		labelled.earlier = append(labelled.earlier,
+			attack.Load{Generate: generateClients(victim.String(), 0.1, 40), Rate: 3000, EdgeCount: labelledEdgeCount}, attack.Load{Generate: replies, Rate: 45, EdgeCount: 1})
+		labelled.floods = append(labelled.floods, attack.Load{Generate: replies, Rate: 15_000, EdgeCount: labelledEdgeCount})
+		subjects = append(subjects, newSubject(map[traffic.Dimension]string{traffic.DstAddr: victim.String()}))
+	}
+	labelled.current = labelled.earlier
+	collector, _ := labelled.newCollector(t)
+	for range 10 {
+		outcomes, _, err := collector.Collect(t.Context(), aggregate.Scope{Region: "fra"}, subjects)
 		testkit.RequireNoError(t, err)
-		if found := outcomes[0].Signature; found.Verdict != test.expected {
-			t.Errorf("with the idle edge's reason %q, the verdict is %s, expected %s: %s", test.reason, found.Verdict, test.expected, found.Summary)
+		for index, outcome := range outcomes {
+			if found := outcome.Signature; found.Verdict == signature.Attack || index == 0 && !found.HasRule() {
+				t.Errorf("victim %d has the verdict %s, expected %s: %s", index, found.Verdict, signature.Unproved, found.Summary)
+			}
 		}
 	}
 }

@@ -83,10 +83,10 @@ func (c *Collector) verifyRules(ctx context.Context, checks []*ruleCheck) (cost 
 }
 
 func (r *ruleCheck) listSelections(class signature.Class, recent draw.Period) draw.Query {
-	newBaseline := func(epoch traffic.Epoch) draw.Selection {
-		return draw.Selection{Period: draw.NewEpochPeriod(recent.Direction, epoch), Filter: class.Filter, IsBaseline: true}
+	selections := draw.Query{{Period: recent, Filter: class.Filter}}
+	for _, filter := range slices.Concat([]traffic.Filter{class.Filter}, class.TermFilters) {
+		selections = append(selections, draw.Selection{Period: draw.NewEpochPeriod(recent.Direction, r.signature.BaselineEpoch), Filter: filter, IsBaseline: true, MayReadRows: true})
 	}
-	selections := draw.Query{{Period: recent, Filter: class.Filter}, newBaseline(r.signature.BaselineEpoch)}
 	if !class.IsHandshake() {
 		return selections
 	}
@@ -94,28 +94,33 @@ func (r *ruleCheck) listSelections(class signature.Class, recent draw.Period) dr
 	if other == r.signature.BaselineEpoch {
 		other = r.findBaselineEpoch(baselineAges[0])
 	}
-	return append(selections, newBaseline(other))
+	return append(selections, draw.Selection{Period: draw.NewEpochPeriod(recent.Direction, other), Filter: class.Filter, IsBaseline: true, MayReadRows: true})
 }
 
-// addObservation reads the results of listSelections. An edge that lacks the baseline, as after its start, counts with its recent packets.
+// addObservation reads the results of listSelections. An edge that lacks the baseline, as after its start, counts with its
+// recent packets. One that lacks those too, such as a stopped one, counts with its last sample rows.
 func (r *ruleCheck) addObservation(class signature.Class, results []draw.Result, expectedCount int) {
 	const baselineBit = 1 << 1
 	recent, earlier := &results[0], &results[1]
-	if recent.EdgeCount < expectedCount && earlier.EdgeCount < expectedCount {
-		r.gap = fmt.Sprintf("%d of %d edges gave no samples, and may carry a service that it matches", expectedCount-recent.EdgeCount, expectedCount)
-		if len(recent.Missing) > 0 {
-			r.gap += fmt.Sprintf(" (%s: %s)", recent.Missing[0].Edge, recent.Missing[0].Reason)
+	if absentCount := expectedCount - max(recent.EdgeCount, earlier.EdgeCount+earlier.SubstitutedCount); absentCount > 0 {
+		r.gap = fmt.Sprintf("%d of %d edges gave no samples, have no sample rows of the last two days, and may carry a service that it matches", absentCount, expectedCount)
+		if len(earlier.Missing) > 0 {
+			r.gap += fmt.Sprintf(" (%s: %s)", earlier.Missing[0].Edge, earlier.Missing[0].Reason)
 		}
 		return
 	}
-	observation := signature.Observation{Class: class, Earlier: signature.Traffic{Samples: earlier.Samples, MaxWeight: earlier.MaxWeight}}
-	for _, sample := range recent.Samples {
-		if sample.AbsenceMask&baselineBit != 0 {
-			observation.Earlier.Samples, observation.Earlier.MaxWeight = append(observation.Earlier.Samples, sample), max(earlier.MaxWeight, recent.MaxWeight)
-		}
+	newTraffic := func(result *draw.Result) signature.Traffic {
+		return signature.Traffic{Samples: result.Samples, MaxWeight: max(result.MaxWeight, result.MaxRowWeight)}
 	}
+	isCoarse := func(result draw.Result) bool { return result.MaxRowWeight > result.MaxWeight }
+	observation := signature.Observation{Class: class, Earlier: newTraffic(earlier), Recent: newTraffic(recent)}
+	observation.Recent.Samples = slices.DeleteFunc(recent.Samples, func(sample draw.Sample) bool { return sample.AbsenceMask&baselineBit == 0 })
 	if class.IsHandshake() {
-		observation.Other = signature.Traffic{Samples: results[2].Samples, MaxWeight: results[2].MaxWeight}
+		observation.Other, observation.IsCoarse = newTraffic(&results[2]), isCoarse(*earlier)
+	}
+	for index := range class.TermFilters {
+		observation.Matches = append(observation.Matches, newTraffic(&results[2+index]))
+		observation.IsCoarse = observation.IsCoarse || isCoarse(results[2+index])
 	}
 	r.observations = append(r.observations, observation)
 }

@@ -14,11 +14,12 @@ import (
 const minDrawTimeout = time.Second
 
 // Draw answers query from edges. It needs no admission, because only the first shard's leader draws, within a budget of its own.
-func (s *Service) Draw(ctx context.Context, edges []traffic.Edge, query draw.Query) draw.Reply {
+func (s *Service) Draw(ctx context.Context, edges []traffic.Edge, query draw.Query, readRows draw.RowReader) draw.Reply {
 	s.outcomes.WithLabelValues("evidence").Inc()
 	return draw.Collector{
-		Edges:  edges,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Edges:    edges,
+		ReadRows: readRows,
+		Random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Send: func(calls []pull.Call) {
 			s.edges.Pull(ctx, calls, minDrawTimeout, maxEpochTimeout)
 			s.recordBytes(calls)

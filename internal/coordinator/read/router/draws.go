@@ -71,7 +71,12 @@ func (r *Router) DrawSamples(ctx context.Context, request *peerpb.DrawRequest) (
 	if err != nil {
 		return nil, err
 	}
-	reply := r.pulls.Draw(ctx, r.listDrawnEdges(state.Catalog, r.shard, aggregate.Scope{Region: request.Region, Edge: request.Edge}, selections), selections)
+	edges := r.listDrawnEdges(state.Catalog, r.shard, aggregate.Scope{Region: request.Region, Edge: request.Edge}, selections)
+	reply := r.pulls.Draw(ctx, edges, selections, func(rows draw.RowQuery, visit func(traffic.EdgeID, *draw.Sample)) (draw.RowCoverage, error) {
+		covered, err := r.rows.ReadLastRows(ctx, rows, visit)
+		r.replica.ReportReadError(err)
+		return covered, err
+	})
 	encoded, err := reply.Encode()
 	return &peerpb.DrawResponse{Reply: encoded}, err
 }

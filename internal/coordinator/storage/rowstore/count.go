@@ -19,6 +19,7 @@ const (
 	maxMatchedRowCount, maxKeyCount = 16 << 20, 2 << 20
 	// pilotDistance is the number of tiers between the one that may be read and the one that predicts its rows and keys.
 	pilotDistance = 3
+	coarsestTier  = samplerow.TierCount - 1
 )
 
 var allKeys = traffic.KeyRange{Last: traffic.Key{Group: math.MaxUint32, Value: math.MaxUint64}}
@@ -194,21 +195,26 @@ func mergeRanges(keys []traffic.KeyRange) (merged []traffic.KeyRange) {
 	return merged
 }
 
-// chooseTier returns the finest tier within the limits, or else the coarsest. A pilot scan of a much coarser tier
-// predicts the matching rows and their keys. It decides only among tiers in which the query has millions of rows.
-func (s *Selection) chooseTier(ctx context.Context, q Query) (tier int, _ error) {
-	const coarsestTier = samplerow.TierCount - 1
-	// These are the sums over each tier and the coarser ones.
-	var costs, rowCounts [samplerow.TierCount]float64
-	for chunk := range s.scanChunks(q.Filter, 0) {
+// ChooseScanTier returns the finest tier whose Scan under filter takes at most costShare of a query's limit, or else the coarsest.
+// rowCounts has the rows that it would open in each tier.
+func (s *Selection) ChooseScanTier(filter traffic.Filter, costShare float64) (tier int, rowCounts [samplerow.TierCount]float64) {
+	var costs [samplerow.TierCount]float64
+	for chunk := range s.scanChunks(filter, 0) {
 		for including := range min(chunk.getTier()+1, samplerow.TierCount) {
 			costs[including] += float64(max(chunk.getRowCount(), minChunkCost))
 			rowCounts[including] += float64(chunk.getRowCount())
 		}
 	}
-	for tier < coarsestTier && costs[tier] > q.CostShare*maxScannedRowCount {
+	for tier < coarsestTier && costs[tier] > costShare*maxScannedRowCount {
 		tier++
 	}
+	return tier, rowCounts
+}
+
+// chooseTier returns the finest tier within the limits, or else the coarsest. A pilot scan of a much coarser tier
+// predicts the matching rows and their keys. It decides only among tiers in which the query has millions of rows.
+func (s *Selection) chooseTier(ctx context.Context, q Query) (int, error) {
+	tier, rowCounts := s.ChooseScanTier(q.Filter, q.CostShare)
 	if tier == coarsestTier || rowCounts[tier] <= min(maxKeyCount, q.CostShare*maxMatchedRowCount) {
 		return tier, nil
 	}
