@@ -1,7 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -28,14 +32,18 @@ func buildEdgeLabels(names, assignments []string) (sets []api.LabelSet, _ error)
 }
 
 // setLabelAction makes command set the labels of the target that its first targetCount arguments name.
-func setLabelAction(command *cobra.Command, targetCount int, buildTarget func(arguments []string) catalog.LabelTarget) *cobra.Command {
+func setLabelAction(command *cobra.Command, targetCount int, buildTarget func(context.Context, *session, traffic.Labels) (catalog.LabelTarget, error)) *cobra.Command {
 	command.Args, command.Long = cobra.MinimumNArgs(targetCount+1), command.Short+". "+labelHelp
 	return setClientAction(command, true, func(ctx context.Context, s *session) error {
 		labels, err := traffic.ParseLabels(s.arguments[targetCount:])
 		if err != nil {
 			return err
 		}
-		sets, err := s.client.SetLabels(ctx, []api.LabelSet{{LabelTarget: buildTarget(s.arguments), Labels: labels}})
+		target, err := buildTarget(ctx, s, labels)
+		if err != nil {
+			return err
+		}
+		sets, err := s.client.SetLabels(ctx, []api.LabelSet{{LabelTarget: target, Labels: labels}})
 		if err != nil {
 			return err
 		}
@@ -49,7 +57,9 @@ func newRegionLabelCommand() *cobra.Command {
 		Short:   "Set labels of a region, which its edges inherit",
 		Example: "  sketchmon region label fra continent=europe tier=core",
 	}
-	return setLabelAction(command, 1, func(arguments []string) catalog.LabelTarget { return catalog.LabelTarget{Region: arguments[0]} })
+	return setLabelAction(command, 1, func(_ context.Context, s *session, _ traffic.Labels) (catalog.LabelTarget, error) {
+		return catalog.LabelTarget{Region: s.arguments[0]}, nil
+	})
 }
 
 func newInterfaceCommand() *cobra.Command {
@@ -58,8 +68,17 @@ func newInterfaceCommand() *cobra.Command {
 		Short:   "Set labels of an interface, as `top -d edge+interface` names it",
 		Example: "  sketchmon interface label fra-017 eth1 provider=lumen\n  sketchmon interface label fra-flows 192.0.2.1/517 provider=arelion",
 	}
-	return newCommandGroup("interface", "Label the interfaces of edges", setLabelAction(command, 2, func(arguments []string) catalog.LabelTarget {
-		return catalog.LabelTarget{Edge: arguments[0], Interface: arguments[1]}
+	isConfirmed := command.Flags().Bool("confirm", false, "accept an interface on which the edge has never counted traffic")
+	return newCommandGroup("interface", "Label the interfaces of edges", setLabelAction(command, 2, func(ctx context.Context, s *session, labels traffic.Labels) (catalog.LabelTarget, error) {
+		target := catalog.LabelTarget{Edge: s.arguments[0], Interface: s.arguments[1]}
+		// An empty value removes a label, also from a mistyped interface.
+		if *isConfirmed || cmp.Or(slices.Collect(maps.Values(labels))...) == "" {
+			return target, nil
+		}
+		if err := s.client.CheckInterface(ctx, target.Edge, target.Interface); err != nil {
+			return target, fmt.Errorf("%w; --confirm labels it all the same", err)
+		}
+		return target, nil
 	}))
 }
 

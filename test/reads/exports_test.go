@@ -65,6 +65,24 @@ func TestBillAtItsStatedEndIsWholeOrPartial(t *testing.T) {
 	})
 }
 
+func TestBillUntilTheCurrentTimeEndsWithTheLastWholeEpoch(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, 18*time.Minute)
+		start := time.Now().Truncate(time.Minute).Add(-16 * time.Minute)
+		for _, filter := range []string{"", "&label=role=cache"} {
+			for _, offset := range []time.Duration{time.Second, 9 * time.Second} {
+				boundary := traffic.EpochAt(time.Now()).End()
+				time.Sleep(time.Until(boundary.Add(offset)))
+				answer, err := f.Admin().ExportCounts(t.Context(), must(url.ParseQuery("measure=packets"+filter+formatPeriod(start, time.Now()))))
+				if err != nil || !answer.End.Equal(boundary) || answer.Partial && filter == "" || len(answer.Uncovered) != 1 || answer.Uncovered[0].Reason != query.PeriodNotEnded {
+					t.Errorf("%s into an epoch, the bill of %q is %+v with the error %v; expected the end %s, and the rest as not ended", offset, filter, answer, err, boundary)
+				}
+			}
+		}
+	})
+}
+
 func TestStepsSumToTheCoverageOfTheirSeries(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {

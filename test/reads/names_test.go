@@ -52,6 +52,7 @@ func TestNoWrongNameCountsZero(t *testing.T) {
 		period := formatPeriod(end.Add(-5*time.Minute), end)
 		reads := []url.Values{
 			{"dimension": {"edge+interface"}, "key": {"fra-1+xe-0"}}, {"dimension": {"dst_port"}, "key": {"443"}, "edge": {"fra-1"}, "interface": {"eth0,xe-0"}},
+			{"dimension": {"label.provder"}, "key": {"none"}}, {"dimension": {"dst_port"}, "key": {"443"}, "label": {"provder=none"}},
 		}
 		for part, names := range wrongNames {
 			for _, wrong := range append(names[1:], strings.Repeat("x", 100_000)) {
@@ -81,6 +82,9 @@ func TestNoWrongNameCountsZero(t *testing.T) {
 					t.Errorf("the export of the samples of %.200s returned %v, expected a refusal", parameters.Encode(), err)
 				}
 			}
+		}
+		if answer, err := f.query("dimension=label.provder"); !errors.Is(err, query.ErrBadRequest) {
+			t.Errorf("the ranking of a mistyped label returned %+v and %v, expected a refusal", answer, err)
 		}
 		// Each part of a dimension can rank the groups of a customer that the map has dropped.
 		for _, dimension := range append(slices.Clone(attributes), "interface", "dst_port") {
@@ -145,10 +149,33 @@ func TestInterfaceIsKnownFromItsFirstEpochOn(t *testing.T) {
 		if actual := must(f.Admin().Alerts(t.Context())).Evaluations[rule.Name].Error; strings.Contains(actual, "standby") {
 			t.Errorf("the rule still has the error %q", actual)
 		}
-		// Only the other shard could deny this name.
+		// Shard 0 has fra. Only shard 1 could deny a name in a list, or one of the fleet.
 		f.SetShardIsolated(1, true)
-		if answer, err := f.query("dimension=dst_port&key=443&edge=fra-1&interface=eht0"); err != nil || !answer.Partial {
-			t.Errorf("without a shard, the count returned %+v and %v, expected a partial answer", answer, err)
+		const ports = "dimension=dst_port&key=443"
+		if answer, err := f.query(ports + "&edge=fra-1&interface=eht0"); !errors.Is(err, query.ErrBadRequest) {
+			t.Errorf("without the other shard, the count returned %+v and %v, expected a refusal", answer, err)
+		}
+		if answer, err := f.query(ports + "&region=fra&interface=eth0,bond0"); err != nil || answer.Partial || answer.Results[0].Estimate == 0 {
+			t.Errorf("without the other shard, the count of a list returned %+v and %v, expected a complete answer", answer, err)
+		}
+		if answer, err := f.query(ports + "&interface=bond0"); err != nil || !answer.Partial {
+			t.Errorf("without a shard, the count of the fleet returned %+v and %v, expected a partial answer", answer, err)
+		}
+	})
+}
+
+func TestOnlyAnEdgeWithTrafficDeniesAnInterface(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := startFleet(t, time.Minute)
+		testkit.RequireNoError(t, f.NewHost("lon-1").Enroll(api.NewEdge{Region: "lon"}))
+		time.Sleep(time.Minute)
+		for link, expected := range map[[2]string]bool{
+			{"fra-1", "eth1"}: true, {"fra-1", "eht1"}: false, {"core-1", "xe-0"}: true, {"core-1", "eth0"}: false, {"lon-1", "eth0"}: true,
+		} {
+			if err := f.Admin().CheckInterface(t.Context(), link[0], link[1]); (err == nil) != expected {
+				t.Errorf("the check of %v returned %v, expected acceptance: %t", link, err, expected)
+			}
 		}
 	})
 }

@@ -14,9 +14,10 @@ import (
 // For a period from A to B and a delay D, the exports from A+D to B are a lower bound, and those from A to B+D an upper one.
 // Each bound is from one interval, so the confidence stays. The answer is partial until B+D has been counted.
 // It keeps its bounds by export time if a change of the customer map leaves none by wire time.
+// request must have IncludesRows, which lifts the limit of keys.
 func boundWireTime(ctx context.Context, backend api.Backend, request query.Request, answer *query.Answer) error {
 	delay := (answer.MaxDelay() + traffic.EpochDuration - 1).Truncate(traffic.EpochDuration)
-	request.Epoch, request.IncludesRows, request.OmitMissing = nil, false, true
+	request.Epoch, request.OmitMissing = nil, true
 	countRange := func(start, end time.Time, keys []string) (*query.Answer, error) {
 		request.Start, request.End, request.Keys = start, end, keys
 		counted, err := backend.Query(ctx, request)
@@ -30,9 +31,8 @@ func boundWireTime(ctx context.Context, backend api.Backend, request query.Reque
 	if err != nil {
 		return err
 	}
-	request.IncludesRows = true // This lifts the limit of keys.
 	reassigned, isBounded, err := boundReassigned(outer, delay, countRange)
-	if request.IncludesRows = false; !isBounded {
+	if !isBounded {
 		return err
 	}
 	// History widens a range to the periods that it stores, so the inner one starts where it has widened the first D to.
@@ -53,6 +53,7 @@ func boundWireTime(ctx context.Context, backend api.Backend, request query.Reque
 			result.Lower = min(max(inner.Results[index].Lower-reassigned.gained[result.Key], 0), result.Estimate)
 		}
 		result.Upper = max(outer.Results[index].Upper+reassigned.lost[result.Key], result.Estimate)
+		result.IsUpperUnknown = result.IsUpperUnknown || outer.Results[index].IsUpperUnknown
 		if target := answer.Target; result.MeetsTarget && target != nil {
 			result.MeetsTarget = max(result.Upper-result.Estimate, result.Estimate-result.Lower) <= target.RelativeError*max(result.Estimate, target.Floor)
 		}

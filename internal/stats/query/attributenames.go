@@ -11,7 +11,7 @@ import (
 
 // Name is a value of an attribute in a request.
 type Name struct {
-	// Attribute is as in traffic.Grouping.
+	// Attribute is as in traffic.Grouping. Value is empty if only the name of a label is checked.
 	Attribute, Value string
 	// Region or else Edge, unless both are empty, is where an interface must be.
 	Region, Edge string
@@ -42,6 +42,16 @@ func (r *Request) ScanNames(yield func(Name) bool) {
 	}
 	for index := 0; index < len(r.Keys) && r.Grouping != "" && !r.IsTotalOnly; index++ {
 		names = r.appendKeyNames(names, r.Keys[index])
+	}
+	attributes := r.Grouping.ListAttributes()
+	for _, label := range slices.Sorted(maps.Keys(r.Labels)) {
+		attributes = append(attributes, traffic.LabelAttributePrefix+label)
+	}
+	for _, attribute := range attributes {
+		// The error of an empty scope states a sole value that nothing has.
+		if label, isLabel := strings.CutPrefix(attribute, traffic.LabelAttributePrefix); isLabel && cmp.Or(r.Labels[label], traffic.NoneName) == traffic.NoneName {
+			names = append(names, Name{Attribute: attribute})
+		}
 	}
 	slices.Values(names)(yield)
 }

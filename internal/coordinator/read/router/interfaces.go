@@ -63,7 +63,8 @@ func (c *sightingCache) store(key layerSelection, result sighting) {
 }
 
 // listUnseenInterfaces returns those of links, which are names in request, that select no interface on which an edge
-// has counted traffic. isDecided is false if a shard that has not replied may have the only such interface.
+// has counted traffic. isDecided is false if a shard that has not replied may have the only such interface in the scope of request.
+// A link that only a failed shard outside that scope can have is taken to exist: it counts a true 0.
 func (r *Router) listUnseenInterfaces(ctx context.Context, current *catalog.Catalog, request *query.Request, links []peercall.InterfaceSelection) (unseenLinks []peercall.InterfaceSelection, isDecided bool) {
 	buildKey := func(link peercall.InterfaceSelection) layerSelection {
 		key := layerSelection{layer: request.Layer, InterfaceSelection: link}
@@ -80,24 +81,37 @@ func (r *Router) listUnseenInterfaces(ctx context.Context, current *catalog.Cata
 	}) {
 		return links, true
 	}
-	isSeen, err := r.searchShards(ctx, current, request.Layer, peercall.InterfaceSearch{Selections: links, Epoch: unseen.epoch, Shard: r.shard, CatalogVersion: current.Version()})
+	isSeen, failures := r.searchShards(ctx, current, request.Layer, peercall.InterfaceSearch{Selections: links, Epoch: unseen.epoch, Shard: r.shard, CatalogVersion: current.Version()})
+	// mayHave has the edges and the regions of the failed shards, and the zero value if there is any.
+	mayHave, isScopeSearched := map[peercall.InterfaceSelection]bool{}, true
+	selector := r.findSelector(current, request.Subset())
+	for number, err := range failures {
+		for edge := range current.ScanRecords(number, 0, math.MaxInt64) {
+			mayHave[peercall.InterfaceSelection{}], mayHave[peercall.InterfaceSelection{Region: edge.Region}], mayHave[peercall.InterfaceSelection{Edge: edge.Name}] = true, true, true
+			// Answers stay complete during an upgrade from a release without the call.
+			isScopeSearched = isScopeSearched && (errors.Is(err, errortype.ErrVersionMismatch) || !isInScope(request, selector, &edge.Edge))
+		}
+	}
+	isDecided = true
 	for index, link := range links {
-		if isSeen[index] {
+		switch {
+		case isSeen[index]:
 			r.selectors.sightings.store(buildKey(link), sighting{isSeen: true})
-		} else if err == nil {
+		case mayHave[peercall.InterfaceSelection{Region: link.Region, Edge: link.Edge}]:
+			isDecided = isScopeSearched
+		default:
 			r.selectors.sightings.store(buildKey(link), unseen)
 			unseenLinks = append(unseenLinks, link)
 		}
 	}
-	// Answers stay complete during an upgrade from a release without the call.
-	return unseenLinks, err == nil || !slices.Contains(isSeen, false) || errors.Is(err, errortype.ErrVersionMismatch)
+	return unseenLinks, isDecided
 }
 
-// searchShards returns for each selection of search whether a shard of layer has seen it, and the first failure of a shard.
-func (r *Router) searchShards(ctx context.Context, current *catalog.Catalog, layer traffic.Layer, search peercall.InterfaceSearch) (isSeen []bool, failure error) {
+// searchShards returns for each selection of search whether a shard of layer has seen it. Unless all are seen, failures has the error of each shard that has not replied.
+func (r *Router) searchShards(ctx context.Context, current *catalog.Catalog, layer traffic.Layer, search peercall.InterfaceSearch) (isSeen []bool, failures map[int]error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	isSeen = make([]bool, len(search.Selections))
+	isSeen, failures = make([]bool, len(search.Selections)), map[int]error{}
 	var mutex sync.Mutex
 	var calls parallel.WaitGroup
 	for _, number := range current.ListLayerShards(layer) {
@@ -109,7 +123,9 @@ func (r *Router) searchShards(ctx context.Context, current *catalog.Catalog, lay
 			indexes, err := peercall.ListSeenInterfaces.Call(ctx, r.peers.ReadShard(number), search)
 			mutex.Lock()
 			defer mutex.Unlock()
-			failure = cmp.Or(failure, err)
+			if err != nil {
+				failures[number] = err
+			}
 			for _, index := range indexes {
 				isSeen[index] = true
 			}
@@ -119,7 +135,10 @@ func (r *Router) searchShards(ctx context.Context, current *catalog.Catalog, lay
 		})
 	}
 	calls.Wait()
-	return isSeen, failure
+	if !slices.Contains(isSeen, false) {
+		return isSeen, nil
+	}
+	return isSeen, failures
 }
 
 // ListSeenInterfaces serves peercall.ListSeenInterfaces.

@@ -32,6 +32,8 @@ type selectorCache struct {
 	labelVersion uint64
 	selectors    map[aggregate.Subset]*aggregate.Selector
 	holders      map[layerLabel]labelHolder
+	// labelNames is nil until it is needed.
+	labelNames map[string]bool
 	// interfaceNames never changes a name.
 	interfaceNames map[interfaceID]string
 	sightings      sightingCache
@@ -41,6 +43,7 @@ type selectorCache struct {
 func (c *selectorCache) followLabels(current *catalog.Catalog) {
 	if c.selectors == nil || c.labelVersion != current.LabelVersion() || len(c.selectors) == maxSelectorCount {
 		c.labelVersion, c.selectors, c.holders = current.LabelVersion(), map[aggregate.Subset]*aggregate.Selector{}, map[layerLabel]labelHolder{}
+		c.labelNames = nil
 	}
 }
 

@@ -216,10 +216,14 @@ func (r *Router) hasEndedEdgeEpochs(request query.Request) bool {
 	last := min(traffic.EpochAt(request.End.Add(-time.Nanosecond)), r.epochs.FindFinishedEpoch(state))
 	selector := r.findSelector(state.Catalog, request.Subset())
 	for edge := range state.Catalog.ScanRecords(catalog.AnyShard, traffic.EpochAt(request.Start), last) {
-		if cmp.Or(request.Region, edge.Region) == edge.Region && cmp.Or(request.Edge, edge.Name) == edge.Name && selector.SelectsEdge(&edge.Edge) &&
-			state.Catalog.Shard(edge.Shard).Layer.Name == request.Layer {
+		if isInScope(&request, selector, &edge.Edge) && state.Catalog.Shard(edge.Shard).Layer.Name == request.Layer {
 			return true
 		}
 	}
 	return false
+}
+
+// isInScope reports whether request, whose subset has selector, selects edge.
+func isInScope(request *query.Request, selector *aggregate.Selector, edge *traffic.Edge) bool {
+	return cmp.Or(request.Region, edge.Region) == edge.Region && cmp.Or(request.Edge, edge.Name) == edge.Name && selector.SelectsEdge(edge)
 }

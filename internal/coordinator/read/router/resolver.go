@@ -68,6 +68,10 @@ func (r *Router) checkCatalogName(current *catalog.Catalog, layer traffic.Layer,
 	case name.Attribute == traffic.EdgeAttribute:
 		err = current.CheckScope(layer, nil, name.Value)
 	case name.Value == traffic.NoneName:
+	case isLabel && name.Value == "":
+		if !r.hasLabelName(current, labelName) {
+			return nil, newUnknownNameError("no region, edge or interface has a label %q; `sketchmon fleet labels` lists them", labelName)
+		}
 	case isLabel:
 		switch r.findLabelHolder(current, layer, labelName, name.Value) {
 		case noHolder:
@@ -116,6 +120,22 @@ const (
 type layerLabel struct {
 	layer       traffic.Layer
 	name, value string
+}
+
+// hasLabelName reports whether anything has a label with name, in any layer.
+func (r *Router) hasLabelName(current *catalog.Catalog, name string) bool {
+	c := &r.selectors
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.followLabels(current); c.labelNames == nil {
+		c.labelNames = map[string]bool{}
+		for set := range current.ScanLabels() {
+			for label := range set.Labels {
+				c.labelNames[label] = true
+			}
+		}
+	}
+	return c.labelNames[name]
 }
 
 // findLabelHolder scans the labels of current, unless an earlier call has found a holder under them.

@@ -83,7 +83,7 @@ func (r *Router) resolveRows(ctx context.Context, layer traffic.Layer, start, en
 	case first <= min(last, timeline.Last):
 		// Only a range until now may end early. In one with a past end, the edges are missing from the epochs whose rows are not due.
 		if end.Before(r.ChooseDefaultEpoch().End()) || isEndExact && !end.After(r.clock.ReadClock()) {
-			timeline.Last = max(timeline.Last, last)
+			timeline.Last = max(timeline.Last, min(last, traffic.EpochAt(r.clock.ReadClock())-1))
 		}
 	case timeline.FirstStored > timeline.Last:
 		err = fmt.Errorf("%w: no sample rows are stored yet; those of a minute are stored 20 s after it", query.ErrNotFound)

@@ -27,10 +27,11 @@ func (r *Router) FindOrigin(ctx context.Context, start time.Time) (time.Time, er
 }
 
 // waitForExactEnd reports whether request has an exact end that has passed, and then waits until the default epoch reaches that.
+// An end within an epoch, such as the current time, cannot be reached exactly, so the wait ends with the epoch before.
 func (r *Router) waitForExactEnd(ctx context.Context, request *query.Request) (isEndDue bool) {
 	// The margin is for a client that calls at the end by its own clock.
 	isEndDue = request.IsEndExact && !request.End.After(r.clock.ReadClock().Add(traffic.EpochDuration))
-	for epoch := r.ChooseDefaultEpoch(); isEndDue && epoch.End().Before(request.End) && ctx.Err() == nil; {
+	for epoch := r.ChooseDefaultEpoch(); isEndDue && epoch+1 < traffic.EpochAt(request.End) && ctx.Err() == nil; {
 		epoch = r.WaitForDefaultEpoch(ctx, epoch)
 	}
 	return isEndDue
@@ -42,7 +43,7 @@ func (r *Router) queryWholeRange(ctx context.Context, request query.Request) (*q
 	isEndDue := r.waitForExactEnd(ctx, &request)
 	answer, err := r.querySource(ctx, request)
 	switch {
-	case err == nil && isEndDue && answer.End.Before(request.End):
+	case err == nil && isEndDue && answer.End.Before(traffic.EpochAt(request.End).Start()):
 		return nil, fmt.Errorf("%w: end %s has not been counted yet, and this export reaches %s; repeat it",
 			query.ErrUnavailable, request.End.Format(time.RFC3339), answer.End.Format(time.RFC3339))
 	case errors.Is(err, query.ErrEmptyScope) && r.hasEndedEdgeEpochs(request):
