@@ -30,7 +30,6 @@ A rule is not refused: one mistyped name in `interface: eth0,eht1` would stop it
 
 ## What was left out
 
-- **The name of a label in a dimension.** `top -d label.provder` has one row, `none`, with all traffic. That is true, and cannot be mistaken for a result.
 - **Customers.** A count marks an unknown one, which is documented. `report.CheckCustomers` refuses it for percentiles and exports. It stays outside the router, since it serves a simulation too.
-- **`interface label`** still accepts any name, because an operator labels a link before its edge starts. The query by that label is refused instead.
+- **`POST /labels`** accepts any interface, because an operator labels a link before its edge starts. The query by that label is refused instead. [The command checks it](bugs/r5-names-and-ends-of-reads.md).
 - **Narrowing a count's scope to its keys**, as a percentile does, would give `count -d region sin` the coverage of that region alone. It would also change `total`, and so each key's share. A result has `no_covered_edge` instead.

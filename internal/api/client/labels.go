@@ -46,7 +46,7 @@ func (c *Client) CheckInterface(ctx context.Context, edge, name string) error {
 		layers = append(layers, layer.Name)
 	}
 	for _, layer := range slices.Compact(layers) {
-		ctx, parameters := query.WithLayer(ctx, layer), url.Values{"dimension": {traffic.InterfaceAttribute}, "edge": {edge}}
+		parameters := url.Values{"layer": {layer.String()}, "dimension": {traffic.InterfaceAttribute}, "edge": {edge}}
 		// Every layer but that of edge refuses the ranking.
 		if ranking, err := c.QueryParameters(ctx, parameters); err != nil || len(ranking.Results) == 0 {
 			continue
