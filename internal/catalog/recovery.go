@@ -48,6 +48,9 @@ type Recoveries struct {
 	// Activations has the last one of each shard.
 	Activations []ShardActivation `json:"activations,omitempty"`
 	BlindSpans  []BlindSpan       `json:"blind_spans,omitempty"`
+	// RepetitionEpoch is the LostEpoch of the first shard's first activation in feature version 5, or 0.
+	// No shard has recorded which edges repeated their amendments after an earlier recovery.
+	RepetitionEpoch traffic.Epoch `json:"repetition_epoch,omitempty"`
 }
 
 // Excludes reports whether version belongs to a change that a recovery has lost.
@@ -266,6 +269,9 @@ func (c *Catalog) applyRecovery(change Change) {
 			activated.IsHeld, activated.PreviousGeneration = c.unconfirmedEpoch != nil, r.FindActivation(activated.Shard).Generation
 			isReplaced := func(earlier ShardActivation) bool { return earlier.Shard == activated.Shard }
 			r.Activations = append(slices.DeleteFunc(slices.Clone(r.Activations), isReplaced), activated)
+			if activated.Shard == FirstShard && r.RepetitionEpoch == 0 && c.FeatureVersion() >= FifthFeatureVersion {
+				r.RepetitionEpoch = max(activated.LostEpoch, 1)
+			}
 		}
 		r.BlindSpans = slices.Concat(r.BlindSpans, activation.BlindSpans)
 	}

@@ -3,12 +3,16 @@ package edge
 import (
 	"bytes"
 	"context"
+	"errors"
+	"path/filepath"
+	"strconv"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
+	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
 // ExporterRoster is an input that expects the exporters which it has learned. Its shard keeps
@@ -26,6 +30,8 @@ const (
 	// an attempt without a leader, and restoreRetryDelay one that has failed.
 	leaderPollInterval, restoreRetryDelay = 100 * time.Millisecond, time.Second
 	exporterSyncTimeout                   = 5 * time.Second
+	// directoryEpochFileName has SyncExportersRequest.directory_epoch. The directories of release 069217c1 lack it.
+	directoryEpochFileName = "exporters-epoch"
 )
 
 // awaitExporters makes the spool hold summaries if the data directory lacks the shard's copy of the exporters.
@@ -39,8 +45,10 @@ func (e *edge) awaitExporters() {
 // syncExporters restores e.Exporters, and then keeps the shard's copy current until ctx ends.
 func (e *edge) syncExporters(ctx context.Context) {
 	failureLog := rate.Sometimes{Interval: time.Minute}
+	stored, _ := readChecksummedFile(filepath.Join(e.DataDirectory, directoryEpochFileName))
+	directoryEpoch, _ := strconv.ParseInt(string(stored), 10, 64) // It is 0 after either error.
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
-		err := e.exchangeExporters(ctx)
+		err := e.exchangeExporters(ctx, &directoryEpoch)
 		if err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { e.Logger.Warn("synchronize the expected exporters with the shard", "error", err) })
 		}
@@ -55,23 +63,28 @@ func (e *edge) syncExporters(ctx context.Context) {
 	}
 }
 
-func (e *edge) exchangeExporters(ctx context.Context) error {
+func (e *edge) exchangeExporters(ctx context.Context, directoryEpoch *int64) error {
 	encoded, err := e.Exporters.ExportExporters()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exporterSyncTimeout)
 	defer cancel()
-	response, err := e.uplink.SyncExporters(ctx, encoded)
+	response, err := e.uplink.SyncExporters(ctx, &ingestpb.SyncExportersRequest{Exporters: encoded, DirectoryEpoch: *directoryEpoch})
 	if response == nil || encoded != nil {
 		return err
 	}
+	*directoryEpoch = response.GetEpoch()
+	data := strconv.AppendInt(nil, *directoryEpoch, 10)
+	writeErr := wait.RunWithin(DiskTimeout, func() error {
+		return writeChecksummedFile(filepath.Join(e.DataDirectory, directoryEpochFileName), data)
+	})
 	firstEpoch, err := e.Exporters.RestoreExporters(response.GetExporters())
 	e.discardHeldSummaries(firstEpoch)
 	if e.awaitsExporters.Swap(false) {
 		e.uplink.NotifySealed()
 	}
-	return err
+	return errors.Join(err, writeErr)
 }
 
 // restoration is a result of RestoreExporters, and the uptime just after it.

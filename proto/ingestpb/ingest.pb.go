@@ -1561,9 +1561,11 @@ func (*LeaveResponse) Descriptor() ([]byte, []int) {
 type SyncExportersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If present, replaces the copy. It has at most 256 KiB, and only edges decode it.
-	Exporters     []byte `protobuf:"bytes,1,opt,name=exporters,proto3,oneof" json:"exporters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exporters []byte `protobuf:"bytes,1,opt,name=exporters,proto3,oneof" json:"exporters,omitempty"`
+	// The epoch of the response that gave the edge's data directory the copy, or 0. It lacks the amendments from before.
+	DirectoryEpoch int64 `protobuf:"varint,2,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncExportersRequest) Reset() {
@@ -1603,10 +1605,18 @@ func (x *SyncExportersRequest) GetExporters() []byte {
 	return nil
 }
 
+func (x *SyncExportersRequest) GetDirectoryEpoch() int64 {
+	if x != nil {
+		return x.DirectoryEpoch
+	}
+	return 0
+}
+
 type SyncExportersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The copy, if the request had none.
+	// The copy and the current epoch, if the request had none.
 	Exporters     []byte `protobuf:"bytes,1,opt,name=exporters,proto3" json:"exporters,omitempty"`
+	Epoch         int64  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1656,13 @@ func (x *SyncExportersResponse) GetExporters() []byte {
 		return x.Exporters
 	}
 	return nil
+}
+
+func (x *SyncExportersResponse) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type DeclareLabelsRequest struct {
@@ -2100,13 +2117,15 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\fLeaveRequest\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x01 \x01(\x03R\tlastEpoch\"\x0f\n" +
-	"\rLeaveResponse\"G\n" +
+	"\rLeaveResponse\"p\n" +
 	"\x14SyncExportersRequest\x12!\n" +
-	"\texporters\x18\x01 \x01(\fH\x00R\texporters\x88\x01\x01B\f\n" +
+	"\texporters\x18\x01 \x01(\fH\x00R\texporters\x88\x01\x01\x12'\n" +
+	"\x0fdirectory_epoch\x18\x02 \x01(\x03R\x0edirectoryEpochB\f\n" +
 	"\n" +
-	"_exporters\"5\n" +
+	"_exporters\"K\n" +
 	"\x15SyncExportersResponse\x12\x1c\n" +
-	"\texporters\x18\x01 \x01(\fR\texporters\"\xa0\x01\n" +
+	"\texporters\x18\x01 \x01(\fR\texporters\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\"\xa0\x01\n" +
 	"\x14DeclareLabelsRequest\x12M\n" +
 	"\x06labels\x18\x01 \x03(\v25.sketchmon.ingest.v1.DeclareLabelsRequest.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +

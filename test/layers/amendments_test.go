@@ -204,7 +204,7 @@ func (f *flowFleet) restoreAfter(prepare func()) {
 	for _, backup := range backups {
 		testkit.RequireNoError(t, f.RestoreShard(backup))
 	}
-	for shard := range f.Shards {
+	for shard := range backups {
 		f.StartShard(shard)
 	}
 	testkit.WaitUntil(t, func() error { return f.Activate(len(f.Shards)) })
@@ -267,6 +267,33 @@ func TestRestoreMarksTheLastHourOfAnEdgeUntilItRepeatsItsAmendments(t *testing.T
 	}
 }
 
+func TestDirectoryThatIsNewerThanTheBackupRepeatsNothing(t *testing.T) {
+	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
+		router := f.hosts["router"]
+		epoch := f.restoreBeforeAmendment(func() {
+			router.Stop()
+			f.amender.spans.Store(nil)
+			f.amender.hasNewDirectory.Store(true)
+			router.Start()
+			time.Sleep(time.Minute)
+			router.Stop()
+			router.Start()
+		})
+		f.assertAmended(epoch)
+	})
+}
+
+func TestRestoreMarksAnEdgeThatIsGoneOnItsFormerShardToo(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		start := f.moveRouter()
+		f.restoreAfter(f.hosts["router"].Stop)
+		answer := f.query(query.Request{Layer: flows, Dimension: traffic.DstPort, Start: start, End: start.Add(time.Minute)})
+		if gaps := answer.Coverage.Degraded; len(gaps) != 1 || gaps[0].Reason != traffic.ReasonLateEvidence {
+			t.Errorf("the minute before the move has the coverage %+v, expected late_evidence", answer.Coverage)
+		}
+	})
+}
+
 // moveRouter moves the router's region to a new shard, and returns the start of a minute from before the move.
 func (f *flowFleet) moveRouter() time.Time {
 	f.AddLayerShard(catalog.Layer{Name: flows, MaxDelay: flowDelay})
@@ -276,6 +303,31 @@ func (f *flowFleet) moveRouter() time.Time {
 	testkit.RequireNoError(f.t, err)
 	time.Sleep(6 * time.Minute)
 	return start
+}
+
+// The router's new shard survives, so the router never reaches the restored shard that has its earlier epochs.
+func TestEdgeThatHasMovedRepeatsItsAmendmentsToItsFormerShard(t *testing.T) {
+	for name, hasNewDirectory := range map[string]bool{"same data directory": false, "new data directory": true} {
+		t.Run(name, func(t *testing.T) {
+			runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+				epoch := traffic.EpochAt(time.Now())
+				time.Sleep(2 * time.Minute)
+				f.restoreAfter(func() {
+					if f.moveRouter(); hasNewDirectory {
+						f.hosts["router"].Stop()
+					}
+				})
+				if f.amender.hasNewDirectory.Store(hasNewDirectory); hasNewDirectory {
+					f.hosts["router"].Start()
+				}
+				time.Sleep(2 * time.Minute)
+				answer := f.query(query.Request{Layer: flows, Dimension: traffic.DstPort, Start: epoch.Start(), End: epoch.End()})
+				if answer.Partial != hasNewDirectory {
+					t.Errorf("epoch %d has the coverage %+v, expected late_evidence: %t", epoch, answer.Coverage, hasNewDirectory)
+				}
+			})
+		})
+	}
 }
 
 func TestAmendmentAcrossAMoveIsListedOnce(t *testing.T) {

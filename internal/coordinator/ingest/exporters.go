@@ -35,8 +35,12 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 	blob, err := s.config.Store.ReadBlob(store.FormatExportersBlobName(edge.ID))
 	response := &ingestpb.SyncExportersResponse{}
 	isRead := request.Exporters == nil
+	repetition := store.Repetition{Generation: findLastGeneration(current), DirectoryEpoch: traffic.Epoch(request.GetDirectoryEpoch())}
+	if isRead {
+		repetition.DirectoryEpoch, response.Epoch = traffic.EpochAt(now), int64(traffic.EpochAt(now))
+	}
 	if err == nil {
-		err = s.recordRepetition(ctx, edge.ID, isRead)
+		err = s.recordRepetition(ctx, edge.ID, repetition)
 	}
 	if err == nil && isRead {
 		next.exporters, err = s.readNewestCopy(ctx, records, blob)
@@ -51,24 +55,6 @@ func (s *Server) syncExporters(ctx context.Context, request *ingestpb.SyncExport
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	return response, nil
-}
-
-// recordRepetition records that an edge has reached this shard since its restore, and so repeats its amendments.
-// An edge with a new data directory cannot, so all the epochs that they may have concerned are amended.
-func (s *Server) recordRepetition(ctx context.Context, id traffic.EdgeID, hasNewDirectory bool) error {
-	spans, generation := s.config.Store.State().ListUnrepeatedSpans(id)
-	if len(spans) == 0 {
-		return nil
-	}
-	blob, err := s.config.Store.ReadBlob(store.FormatRepetitionBlobName(id))
-	if err == nil && hasNewDirectory {
-		err = s.config.Roster.AmendEpochs(ctx, id, spans)
-	}
-	if err != nil {
-		return err
-	}
-	blob.Data = binary.BigEndian.AppendUint64(nil, generation)
-	return s.replaceBlob(ctx, blob)
 }
 
 // exporterCopy is the data of a blob. epoch is the first of the edge's record under which

@@ -147,6 +147,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.Backfill.Run(ctx, s.isBackfillPaused, s.hasBackfillSpace) })
 	workers.Go(func() { s.admission.watchDisks(ctx) })
 	workers.Go(func() { s.followReplica(ctx) })
+	workers.Go(func() { s.followRepetitions(ctx) })
 	return edgerpc.Serve(ctx, countingListener{limitListener(listener), s.metrics}, s.config.TLS, map[string]edgerpc.Method{
 		ingestpb.Ingest_Report_FullMethodName:           {MaxMessageBytes: maxMessageBytes, Open: s.openSession},
 		ingestpb.Ingest_Relay_FullMethodName:            {MaxMessageBytes: relaylink.MaxBatchBytes, Open: s.openRelayStream},

@@ -25,7 +25,7 @@ func (s *State) ListNewSpans(id traffic.EdgeID, spans traffic.EpochSpans) traffi
 
 // ListAmendments returns the amendments within period that a catalog of version may lack. Version 0 selects all.
 func (s *State) ListAmendments(period traffic.EpochSpan, version uint64) catalog.Amendments {
-	listed := s.PendingAmendments.Clip(period).Add(s.listUnrepeatedAmendments(period))
+	listed := s.PendingAmendments.Clip(period).Add(s.ListUnrepeatedAmendments(period))
 	if version < s.Catalog.Version() {
 		return listed.Add(s.Catalog.Amendments().Clip(period))
 	}

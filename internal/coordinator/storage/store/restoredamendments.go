@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,7 +31,31 @@ const (
 // FormatExportersBlobName returns the name of the blob that has the exporters of an edge.
 func FormatExportersBlobName(id traffic.EdgeID) string { return fmt.Sprint(exportersBlobPrefix, id) }
 
-// FormatRepetitionBlobName returns the name of the blob whose data is the generation, in 8 big-endian bytes, to which an edge has repeated its amendments.
+// Repetition states that an edge has reached a shard since the activation of Generation, and so has repeated its amendments.
+type Repetition struct {
+	Generation uint64
+	// DirectoryEpoch is the first of the edge's data directory, which lacks the amendments that an earlier one had sent.
+	DirectoryEpoch traffic.Epoch
+}
+
+// ListLostSpans returns those of State.ListUnrepeatedSpans whose amendments only an earlier data directory had.
+func (r Repetition) ListLostSpans(unrepeated traffic.EpochSpans) traffic.EpochSpans {
+	return slices.DeleteFunc(unrepeated, func(span traffic.EpochSpan) bool { return r.DirectoryEpoch < span.First+maxAmendedEpochCount })
+}
+
+// Encode returns the data of the blob.
+func (r Repetition) Encode() []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, r) // r has a fixed size.
+	return data
+}
+
+// DecodeRepetition returns the zero value for a blob without data.
+func DecodeRepetition(data []byte) (r Repetition) {
+	_, _ = binary.Decode(data, binary.BigEndian, &r) // An error leaves r unchanged.
+	return r
+}
+
+// FormatRepetitionBlobName returns the name of the blob that has the last Repetition of an edge.
 func FormatRepetitionBlobName(id traffic.EdgeID) string { return fmt.Sprint(repetitionBlobPrefix, id) }
 
 // amendingEdges is derived from those blobs, and is not stored.
@@ -43,8 +68,8 @@ type amendingEdges struct {
 // parseAmendingBlob returns the edge of one of those blobs, and the generation that it states, or 0.
 func parseAmendingBlob(blob Blob) (_ traffic.EdgeID, generation uint64, isAmending bool) {
 	suffix, isRepetition := strings.CutPrefix(blob.Name, repetitionBlobPrefix)
-	if isRepetition && len(blob.Data) == 8 {
-		generation = binary.BigEndian.Uint64(blob.Data)
+	if isRepetition {
+		generation = DecodeRepetition(blob.Data).Generation
 	} else if suffix, isAmending = strings.CutPrefix(blob.Name, exportersBlobPrefix); !isAmending {
 		return 0, 0, false
 	}
@@ -83,7 +108,8 @@ func (a *amendingEdges) restore(db *pebble.DB, shard int) error {
 func (s *State) findRestore() catalog.ShardActivation {
 	recoveries := s.Catalog.Recoveries()
 	own, first := recoveries.FindActivation(s.amending.shard), recoveries.FindActivation(catalog.FirstShard)
-	if s.amending.shard != catalog.FirstShard && convertGeneration(first.Generation) < own.LostEpoch {
+	isRecorded := recoveries.RepetitionEpoch != 0 && convertGeneration(own.Generation) >= recoveries.RepetitionEpoch
+	if !isRecorded || s.amending.shard != catalog.FirstShard && convertGeneration(first.Generation) < own.LostEpoch {
 		return catalog.ShardActivation{}
 	}
 	return own
@@ -94,31 +120,36 @@ func convertGeneration(generation uint64) traffic.Epoch {
 	return traffic.EpochAt(time.Unix(0, int64(generation)))
 }
 
-// ListUnrepeatedSpans returns the epochs whose amendments an edge of this shard has yet to repeat, and the generation that awaits them.
+// ListUnrepeatedSpans returns the epochs whose amendments a present or former edge of this shard has yet to repeat, and the generation that awaits them.
 func (s *State) ListUnrepeatedSpans(id traffic.EdgeID) (spans traffic.EpochSpans, generation uint64) {
 	restore := s.findRestore()
 	repeated, isAmending := s.amending.generations[id]
 	if !isAmending || repeated >= restore.Generation {
 		return nil, 0
 	}
-	if records := s.Catalog.ListRecordsUntil(id, restore.LostEpoch); len(records) == 0 || records[0].Shard != s.amending.shard {
-		return nil, 0
-	}
 	lostEpochs := []traffic.Epoch{restore.LostEpoch}
 	// Only their blind spans remain of the earlier restores.
-	for _, blind := range s.Catalog.Recoveries().BlindSpans {
-		if len(blind.Regions) == 0 && convertGeneration(repeated) < blind.FirstEpoch && blind.EndEpoch <= restore.LostEpoch {
+	recoveries := s.Catalog.Recoveries()
+	for _, blind := range recoveries.BlindSpans {
+		isRecorded := len(blind.Regions) == 0 && blind.EndEpoch >= recoveries.RepetitionEpoch
+		if isRecorded && convertGeneration(repeated) < blind.FirstEpoch && blind.EndEpoch <= restore.LostEpoch {
 			lostEpochs = append(lostEpochs, blind.FirstEpoch)
 		}
 	}
 	for _, epoch := range lostEpochs {
-		spans = spans.Add(traffic.EpochSpan{First: epoch - maxAmendedEpochCount, End: epoch + 1})
+		span := traffic.EpochSpan{First: epoch - maxAmendedEpochCount, End: epoch + 1}
+		isOwnRecord := func(record *catalog.Edge) bool {
+			return record.Shard == s.amending.shard && record.EndEpoch > span.First
+		}
+		if slices.ContainsFunc(s.Catalog.ListRecordsUntil(id, epoch), isOwnRecord) {
+			spans = spans.Add(span)
+		}
 	}
 	return spans, restore.Generation
 }
 
-// listUnrepeatedAmendments returns the part of ListUnrepeatedSpans within period, for each edge.
-func (s *State) listUnrepeatedAmendments(period traffic.EpochSpan) (listed catalog.Amendments) {
+// ListUnrepeatedAmendments returns the part of ListUnrepeatedSpans within period, for each edge.
+func (s *State) ListUnrepeatedAmendments(period traffic.EpochSpan) (listed catalog.Amendments) {
 	if restore := s.findRestore(); restore.Generation == 0 || period.First > restore.LostEpoch {
 		return nil
 	}
