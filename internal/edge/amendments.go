@@ -70,6 +70,7 @@ func (e *edge) applyConfiguration(configuration *ingestpb.Configuration) {
 		return
 	}
 	e.noteActivations(e.schemas.getConfiguration(), configuration)
+	e.recounts.configuredAt.Store(new(time.Now()))
 	e.schemas.replace(configuration)
 	e.mayHaveLostAmendments.Store(true)
 }

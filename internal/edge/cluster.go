@@ -23,7 +23,7 @@ func (c *Config) archivePreviousCluster(ctx context.Context) error {
 	if !client.IsForAnotherCluster() {
 		return nil
 	}
-	err := client.ArchiveCluster([]string{"spool", "retained-*", "rows", plansFileName, ownerFileName}, configurationFileName)
+	err := client.ArchiveCluster([]string{"spool", "retained-*", "rows", recountDirectoryName, plansFileName, ownerFileName}, configurationFileName)
 	if err == nil {
 		return nil
 	}

@@ -133,6 +133,7 @@ type edge struct {
 	schemas     *schemaStore
 	samples     sampleStore
 	rows        *rowsender.Sender
+	recounts    recountStore
 	// reporters follows inputs, and detectors has their detectors by direction.
 	reporters []*standingReporter
 	detectors [traffic.DirectionCount]*detector.Detector
@@ -233,6 +234,7 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	if err := e.startSpool(locking, &cleanup); err != nil {
 		return err
 	}
+	e.startRecounts(&cleanup)
 	if err := e.startDelivery(e.samples.responder.Submit); err != nil {
 		return err
 	}

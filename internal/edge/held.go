@@ -23,7 +23,7 @@ const maxUncheckedAge = 50 * time.Second
 const hasSlewsBit = 1 << 63
 
 // heldSummary was sealed under a clock that no coordinator had confirmed, or none for so long that it may have drifted.
-// The spool holds it until one can.
+// The spool holds it until one can. So it does with a summary whose schema or exporters a leader has yet to confirm.
 type heldSummary struct {
 	bootID string
 	// bootTime is the start of that boot by the clock of the summary. runUptime is the uptime at the start of its run.
@@ -33,7 +33,7 @@ type heldSummary struct {
 	verifiedUptime time.Duration
 	// slews is nil if the clock had no confirmation, or an earlier release has made it.
 	slews *heldSlews
-	// replacement is sent instead of summary if that clock was off.
+	// replacement is sent instead of summary if that clock was off. It is empty if the clock is known to be right.
 	replacement, summary []byte
 }
 
@@ -74,14 +74,19 @@ func decodeHeldSummary(payload []byte) heldSummary {
 	return h
 }
 
-// spoolSummary adds a summary to the spool, which holds it unless the clock is known to be right and the exporters are known.
-func (e *edge) spoolSummary(epoch traffic.Epoch, encoded []byte, missing traffic.Reason) (droppedCount int, isHeld bool, err error) {
+// spoolSummary adds a summary to the spool, which holds it unless the clock is known to be right, the exporters are known and mayBeRecounted is false.
+func (e *edge) spoolSummary(epoch traffic.Epoch, encoded []byte, missing traffic.Reason, mayBeRecounted bool) (droppedCount int, isHeld bool, err error) {
 	uptime, bootTime := e.readBootTime()
 	held := heldSummary{bootID: uptime.BootID, bootTime: bootTime, runUptime: e.startUptime, replacement: encoded, summary: encoded}
 	if e.isClockVerified {
 		if missing != "" || uptime.Elapsed-e.verifiedUptime <= maxUncheckedAge && !e.awaitsExporters.Load() && !e.lacksExporter(epoch, held) {
-			droppedCount, err = e.spool.Add(epoch, encoded)
-			return droppedCount, false, err
+			if mayBeRecounted {
+				held.replacement = nil
+				droppedCount, err = e.spool.Hold(epoch, held.encode())
+			} else {
+				droppedCount, err = e.spool.Add(epoch, encoded)
+			}
+			return droppedCount, mayBeRecounted, err
 		}
 		held.verifiedUptime = max(1, e.verifiedUptime)
 		if e.verifiedSlew != nil {
@@ -106,16 +111,31 @@ func (e *edge) releaseSummaries(clocks uplink.Clocks) {
 		return
 	}
 	earlierEpoch, hasEarlier := e.spool.FindEpochBeforeHeld()
+	growthLimit := e.computeGrowthLimit()
+	var decidedEpochs []traffic.Epoch
+	defer func() { e.recounts.dropRecords(decidedEpochs) }()
 	e.reportSpoolError(e.spool.Release(func(epoch traffic.Epoch, payload []byte) (_ []byte, isDecided bool) {
+		defer func() {
+			if isDecided {
+				decidedEpochs = append(decidedEpochs, epoch)
+			}
+		}()
 		held := decodeHeldSummary(payload)
 		if e.discardIfLacking(epoch, held) {
 			return nil, true
 		}
 		released, isDecided := e.decideSummary(epoch, held, clocks, hasEarlier && epoch > earlierEpoch)
-		if isDecided && bytes.Equal(released, held.summary) && !bytes.Equal(released, held.replacement) {
+		if !isDecided || !bytes.Equal(summary.RemoveClockMark(released), held.summary) || bytes.Equal(held.summary, held.replacement) {
+			return released, isDecided
+		}
+		recounted, isDecided := e.recountSummary(epoch, held.summary, growthLimit)
+		growthLimit = max(0, growthLimit+len(held.summary)-len(recounted))
+		if !bytes.Equal(released, held.summary) {
+			return summary.MarkClockUnverified(recounted), isDecided
+		} else if isDecided {
 			e.rows.ConfirmClock(epoch)
 		}
-		return released, isDecided
+		return recounted, isDecided
 	}))
 }
 
@@ -126,6 +146,8 @@ func (e *edge) decideSummary(epoch traffic.Epoch, held heldSummary, clocks uplin
 	wasVerified := held.verifiedUptime != 0
 	verifiedAge := epoch.End().Sub(held.bootTime) - held.verifiedUptime
 	switch {
+	case len(held.replacement) == 0:
+		return held.summary, true
 	case held.bootID == uptime.BootID:
 	case !wasVerified:
 		// That clock may have been off by any time, so its summary is sent only for an epoch that no other can have. If the

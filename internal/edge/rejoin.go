@@ -112,7 +112,10 @@ func (c *Config) planRejoin(firstStart join.Start, endTime time.Time, stored *sp
 // every epoch of a span, and one that is too low would overstate the counted share of the traffic.
 func readPeakLoads(stored *spool.Spool, epochs []traffic.Epoch) (loads []traffic.EpochLoad) {
 	for index := 0; stored != nil && index < len(epochs); index++ {
-		data, _ := stored.Read(epochs[index]) // An epoch that cannot be read has no load.
+		data, isHeld, _ := stored.ReadPending(epochs[index]) // An epoch that cannot be read has no load.
+		if isHeld && data != nil {
+			data = decodeHeldSummary(data).summary
+		}
 		whole, err := summary.Parse(data)
 		for direction := traffic.Ingress; err == nil && direction < traffic.DirectionCount; direction++ {
 			sealed := whole.SelectDirection(direction)

@@ -153,6 +153,7 @@ func mergeSchemas(own, unconfirmed []*ingestpb.Schema) []*ingestpb.Schema {
 type schemaLink interface {
 	SetAddresses(addresses []string)
 	SetLookupAddresses(addresses []string)
+	NotifySealed()
 	FetchCustomerMap(ctx context.Context, digest uint64, base []byte) ([]byte, error)
 }
 
@@ -205,6 +206,7 @@ func (s *schemaStore) run(ctx context.Context, link schemaLink, credentialAddres
 			default:
 			}
 			unsaved <- configuration
+			link.NotifySealed() // Held summaries may have waited for a map.
 		}
 		select {
 		case <-ctx.Done():
@@ -268,17 +270,32 @@ func (s *schemaStore) selectSchema(epoch traffic.Epoch) (sketch.Schema, *custome
 			}
 		}
 	}
-	customers := s.lastMap
-	result := sketch.Schema{
-		Kind: traffic.SketchKind(selected.GetSketch()), CustomerMapDigest: customers.Digest(), HashSecret: selected.GetHashSecret(),
-	}
-	for _, number := range selected.GetDimensions() {
-		// A newer coordinator may name a dimension that this release lacks.
-		if dimension := traffic.Dimension(number); dimension.IsPushable() {
-			result.Dimensions = append(result.Dimensions, dimension)
+	result := convertSchema(selected)
+	result.CustomerMapDigest = s.lastMap.Digest()
+	return result, s.lastMap
+}
+
+// findSchema returns the schema that the newest configuration states for epoch, and its customer map, which is nil until that has arrived.
+func (s *schemaStore) findSchema(epoch traffic.Epoch) (_ sketch.Schema, _ *customer.Map, isKnown bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, schema := range slices.Backward(s.configuration.GetSchemas()) {
+		if traffic.Epoch(schema.GetFirstEpoch()) <= epoch {
+			return convertSchema(schema), s.maps[schema.GetCustomerMapDigest()], true
 		}
 	}
-	return result, customers
+	return sketch.Schema{}, nil, false
+}
+
+func convertSchema(schema *ingestpb.Schema) sketch.Schema {
+	converted := sketch.Schema{Kind: traffic.SketchKind(schema.GetSketch()), CustomerMapDigest: schema.GetCustomerMapDigest(), HashSecret: schema.GetHashSecret()}
+	for _, number := range schema.GetDimensions() {
+		// A newer coordinator may name a dimension that this release lacks.
+		if dimension := traffic.Dimension(number); dimension.IsPushable() {
+			converted.Dimensions = append(converted.Dimensions, dimension)
+		}
+	}
+	return converted
 }
 
 // getConfiguration returns the newest configuration, which may be nil and must not be modified.

@@ -69,6 +69,8 @@ func (l *recordingLink) SetAddresses(addresses []string) { l.addresses = address
 
 func (l *recordingLink) SetLookupAddresses([]string) {}
 
+func (l *recordingLink) NotifySealed() {}
+
 // The write of one configuration delayed the addresses of the next.
 func TestAddressesChangeWhileAWriteHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

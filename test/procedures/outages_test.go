@@ -53,21 +53,69 @@ func TestRowsOfAnUnchangedCustomerOutlastALateMap(t *testing.T) {
 	})
 }
 
-// Once the edge counts those epochs by customer, expect a complete answer, and delete the known issue.
-func TestKnownBugEdgeWithoutAnyMapLosesItsCountsByCustomer(t *testing.T) {
+// formatSoleOwnerMap returns a map that gives all of the hosts' traffic to owner.
+func formatSoleOwnerMap(owner string) []byte {
+	return []byte("192.0.2.0/24," + owner + "\nnone,acme\nnone,bolt\nnone,cask\n")
+}
+
+// expectCompleteCount checks that the summaries and the sample rows of period are complete, and that the former give customer every packet.
+// With isPulled it checks a pull too.
+func (w *world) expectCompleteCount(period, customer string, isPulled bool) {
+	w.t.Helper()
+	answer := w.query("dimension=customer&key=" + customer + period)
+	if answer.Partial || answer.Total == 0 || answer.Results[0].Estimate != answer.Total {
+		w.t.Errorf("%s has %+v of %g packets with the coverage %+v, expected all", customer, answer.Results, answer.Total, answer.Coverage)
+	}
+	if answer := w.query("dimension=protocol&source=rows" + period); answer.Partial {
+		w.t.Errorf("the rows have the coverage %+v", answer.Coverage)
+	}
+	if isPulled && w.query("dimension=protocol&pull=true"+period).Partial {
+		w.t.Error("the pull is partial")
+	}
+}
+
+func TestCutOffEdgeCountsUnderTheMapThatItGetsLate(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startMappedWorld(t)
+		for _, name := range []string{"cask", "dune"} {
+			restarts := name == "dune"
+			h := w.hosts["a"]
+			period := w.runOutage(func() {
+				h.SetCutOff(true)
+				must(w.Admin().SetCustomers(t.Context(), formatSoleOwnerMap(name)))
+			}, func() {
+				if restarts {
+					h.Stop()
+					h.Start()
+				}
+				h.SetCutOff(false)
+			})
+			w.expectCompleteCount(period, name, !restarts)
+			// The samples in memory and in the rows have the customers of the previous map.
+			for _, source := range []string{"source=rows", "pull=true"} {
+				answer, err := w.Admin().QueryParameters(t.Context(), must(url.ParseQuery("dimension=protocol&customer="+name+"&"+source+period)))
+				if err == nil && !answer.Partial {
+					t.Errorf("%s gives %s the complete results %+v", source, name, answer.Results)
+				}
+			}
+		}
+	})
+}
+
+func TestEdgeWithoutAnyMapCountsByCustomerOnceItHasOne(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w := startMappedWorld(t)
+		must(w.Admin().SetCustomers(t.Context(), formatSoleOwnerMap("cask")))
+		time.Sleep(30 * time.Second)
 		h := w.NewHost("fresh")
 		testkit.RequireNoError(t, h.Enroll(api.NewEdge{Region: "sin"}))
 		period := w.runOutage(func() {
 			h.SetCutOff(true)
 			h.Start()
 		}, func() { h.SetCutOff(false) })
-		missing := w.query("dimension=customer" + period).Coverage.Missing
-		if w.query("dimension=dst_port"+period).Partial || len(missing) != 1 || missing[0].Reason != traffic.ReasonConfigurationMismatch {
-			t.Errorf("the answer by customer lacks %+v; if it lacks no edge, the bug is gone", missing)
-		}
+		w.expectCompleteCount(period, "cask", true)
 	})
 }
 

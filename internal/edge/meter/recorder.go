@@ -91,6 +91,7 @@ func (r *Recorder) Select(packetCount int) []uint32 {
 // input itself. sample.Count must not be 0. Its interface is that of SelectInterface.
 func (r *Recorder) Add(sample traffic.Sample) {
 	r.interfaces.sampledBytes += sample.Bytes
+	r.writer.HasStatedCustomers = true
 	if r.samples != nil {
 		stored := &r.samples[uint8(r.batch.Length)]
 		*stored = sample

@@ -1,6 +1,7 @@
 package responder
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -53,10 +54,10 @@ func selectEpochs(epochs []*samples.Epoch, query *pull.Query, excluded pull.Epoc
 			epochs[index] = nil
 		case epoch == nil:
 			omit(index, pull.ReasonNotRetained)
-		case epoch.Unobserved&fields != 0:
+		case epoch.Unobserved&fields != 0 || epoch.RecountedDigest != 0 && fields.Contains(traffic.Customer):
 			omit(index, pull.ReasonNotObserved)
 		default:
-			reply.Digest += epoch.Digest
+			reply.Digest += cmp.Or(epoch.RecountedDigest, epoch.Digest)
 			byteCount = max(byteCount, 0) + epoch.ByteCount
 		}
 	}

@@ -65,11 +65,14 @@ type Memory struct {
 	epochs map[traffic.Epoch]*storedEpoch
 }
 
-// storedEpoch changes only in its chains once it is committed.
+// storedEpoch changes only in its chains and recountedDigest once it is committed.
 type storedEpoch struct {
 	chains       []chain
 	offeredCount uint64
 	unobserved   traffic.FieldSet
+	// These two are as in Epoch.
+	hasStatedCustomers bool
+	recountedDigest    uint64
 	// The fields below are set by Commit.
 	isCommitted bool
 	digest      uint64
@@ -121,7 +124,7 @@ func (m *Memory) findEpoch(epoch traffic.Epoch) *storedEpoch {
 	return m.epochs[epoch]
 }
 
-func (m *Memory) addChain(epoch traffic.Epoch, added chain, offeredCount uint64, unobserved traffic.FieldSet) {
+func (m *Memory) addChain(epoch traffic.Epoch, added chain, offeredCount uint64, unobserved traffic.FieldSet, hasStatedCustomers bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	stored := m.findEpoch(epoch)
@@ -133,6 +136,7 @@ func (m *Memory) addChain(epoch traffic.Epoch, added chain, offeredCount uint64,
 	stored.chains = append(stored.chains, added)
 	stored.offeredCount += offeredCount
 	stored.unobserved |= unobserved
+	stored.hasStatedCustomers = stored.hasStatedCustomers || hasStatedCustomers
 }
 
 // Commit makes an epoch available to pulls, under the digest of the summary that was sealed from
@@ -153,6 +157,15 @@ func (m *Memory) Commit(measurement sketch.Measurement, digest uint64) {
 		if !measurement.Interfaces.IsComplete(measurement.PacketCount) {
 			stored.unobserved = stored.unobserved.With(traffic.Interface)
 		}
+	}
+}
+
+// NoteRecount states that the summary of epoch with digest is sent as another one, with recountedDigest.
+func (m *Memory) NoteRecount(epoch traffic.Epoch, digest, recountedDigest uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if stored := m.epochs[epoch]; stored != nil && stored.digest == digest {
+		stored.recountedDigest = recountedDigest
 	}
 }
 

@@ -19,6 +19,10 @@ type Epoch struct {
 	// Unobserved has the fields that the input left out of the samples.
 	Unobserved traffic.FieldSet
 	ByteCount  int
+	// HasStatedCustomers is set if the input has named a sample's customer, which then does not follow from the map.
+	HasStatedCustomers bool
+	// RecountedDigest, unless 0, is that of the summary which has replaced the one with Digest. The samples have the customers of the latter.
+	RecountedDigest uint64
 
 	arena  *arena
 	chains []chain
@@ -41,6 +45,8 @@ func (m *Memory) Read(first traffic.Epoch, epochCount int, visit func([]*Epoch))
 				RetainedProbability: stored.probability * stored.findKeptShare(),
 				Unobserved:          stored.unobserved,
 				ByteCount:           stored.countBlocks() * blockBytes,
+				HasStatedCustomers:  stored.hasStatedCustomers,
+				RecountedDigest:     stored.recountedDigest,
 				arena:               m.arena,
 				chains:              stored.chains,
 			}

@@ -8,6 +8,9 @@ import (
 // Writer puts one recorder's samples of an open epoch in a Memory. Add takes no lock and does
 // not allocate. The zero Writer must be Reset before use. It is not safe for concurrent use.
 type Writer struct {
+	// HasStatedCustomers is for the recorder to set, as in Epoch. Reset clears it.
+	HasStatedCustomers bool
+
 	memory *Memory
 	epoch  traffic.Epoch
 	random sampler.Random
@@ -72,10 +75,10 @@ func (w *Writer) Flush(unobserved traffic.FieldSet) {
 	if w.isOverrun {
 		w.offeredCount = 0 // The count then differs from the measurement's, and Commit discards the epoch.
 	}
-	w.memory.addChain(w.epoch, w.chain, w.offeredCount, unobserved)
+	w.memory.addChain(w.epoch, w.chain, w.offeredCount, unobserved, w.HasStatedCustomers)
 	if w.backlog.blockCount > 0 {
 		// Readers and Trim account for each chain's keptShare, so the backlog needs no thinning here.
-		w.memory.addChain(w.epoch, w.backlog, 0, unobserved)
+		w.memory.addChain(w.epoch, w.backlog, 0, unobserved, w.HasStatedCustomers)
 	}
 	w.chain = chain{keptShare: 1}
 	w.backlog = chain{}

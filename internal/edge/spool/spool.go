@@ -274,6 +274,19 @@ func (s *Spool) Read(epoch traffic.Epoch) ([]byte, error) {
 	return s.readPayload(epoch, s.entries[index].serial)
 }
 
+// ReadPending returns the summary or the held payload of epoch, or nil if it has neither.
+func (s *Spool) ReadPending(epoch traffic.Epoch) (payload []byte, isHeld bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := s.findEntry(epoch)
+	if index < 0 || s.entries[index].size == 0 {
+		return nil, false, nil
+	}
+	pending := s.entries[index]
+	payload, err = s.readPayload(epoch, pending.serial)
+	return payload, pending.isHeld, err
+}
+
 // Resolve drops the summary of epoch, which stays sealed. It does not sync: after a
 // power loss the summary may be sent again, and is then acknowledged as a duplicate.
 // A retained summary that is in a segment returns with the next Open.

@@ -116,7 +116,7 @@ func (u *Uplink) releaseSummaries(l *link) {
 		return
 	}
 	u.mutex.Lock()
-	isLeader := l == u.leader
+	isLeader := l == u.leader && !l.isConfiguring
 	u.mutex.Unlock()
 	if clocks := u.ReadClocks(); isLeader && !clocks.IsEmpty() {
 		u.config.ReleaseSummaries(clocks)

@@ -50,6 +50,8 @@ type streamState struct {
 	endStream  context.CancelCauseFunc
 	relayList  *ingestpb.RelayList
 	leadership *ingestpb.Leadership
+	// isConfiguring is set while a message's leadership has been applied, and its configuration has not.
+	isConfiguring bool
 	// announcedAddresses are the last that the coordinator has sent as a follower.
 	announcedAddresses []string
 	// awaitingSince is when the oldest message without a later reply was sent, or zero.

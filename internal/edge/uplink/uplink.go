@@ -186,6 +186,13 @@ func (u *Uplink) NotifySealed() {
 	u.leader.wake()
 }
 
+// HasLeader reports whether the edge has a leader, and Config.OnConfiguration has had what that has sent.
+func (u *Uplink) HasLeader() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.leader != nil && !u.leader.isConfiguring
+}
+
 // SendHint reports the edge's recent packets per second to the leader, if there is one.
 func (u *Uplink) SendHint(direction traffic.Direction, packetRate float64) {
 	u.queueHint(direction, &ingestpb.LoadHint{PacketRate: packetRate})
@@ -270,6 +277,7 @@ func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
 	}
 	u.mutex.Lock()
 	l.awaitingSince = time.Time{}
+	l.isConfiguring = message.GetConfiguration() != nil
 	wasLeader := l == u.leader
 	if reply := message.GetClockReply(); reply != nil {
 		l.recordClock(reply)
@@ -313,6 +321,11 @@ func (u *Uplink) handleMessage(l *link, message *ingestpb.CoordinatorMessage) {
 	// A shard that learns late of a move sends the new shard's addresses with term 0, and another old shard may then lead.
 	if (isLeader || wasLeader) && message.GetConfiguration() != nil {
 		u.config.OnConfiguration(message.GetConfiguration())
+	}
+	if message.GetConfiguration() != nil {
+		u.mutex.Lock()
+		l.isConfiguring = false
+		u.mutex.Unlock()
 	}
 	for direction, plan := range [...][]byte{traffic.Ingress: message.GetPlan(), traffic.Egress: message.GetEgressPlan()} {
 		if isLeader && len(plan) > 0 {
