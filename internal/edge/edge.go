@@ -43,6 +43,7 @@ type Config struct {
 	// RuntimeDirectory is optional; see join.Client.
 	RuntimeDirectory string
 	// SpoolBytes limits the unacknowledged summaries, together with those that are retained for a refill.
+	// 0 selects DefaultSpoolBytes, which the latter may exceed: see spool.Spool.UseSpareDisk.
 	SpoolBytes int64
 	// Samples limits the memory from which pulls are answered.
 	Samples samples.Config
@@ -179,6 +180,7 @@ type edge struct {
 // refused. An edge that leaves returns within a minute of ctx's end. The caller closes input.
 // If the disk hangs, the directory stays locked after the return, until the edge's writes have ended.
 func Run(ctx context.Context, config Config, input meter.Input) error {
+	usesSpareDisk := config.SpoolBytes == 0
 	config.applyDefaults()
 	var cleanup cleanupStack
 	defer func() {
@@ -233,6 +235,9 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	e.loadSchemas()
 	if err := e.startSpool(locking, &cleanup); err != nil {
 		return err
+	}
+	if usesSpareDisk {
+		e.spool.UseSpareDisk()
 	}
 	e.startRecounts(&cleanup)
 	if err := e.startDelivery(e.samples.responder.Submit); err != nil {

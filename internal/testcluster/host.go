@@ -27,6 +27,8 @@ type Host struct {
 	// Config lacks only what Enroll or UseJoinToken sets. Its data directory is on the operating system's file system.
 	Config       edge.Config
 	CountsEgress bool
+	// NamesCustomers makes the input state each packet's customer, as an embedding program can. The edge then never counts an epoch again under a late map.
+	NamesCustomers bool
 	// Unobserved is as in meter.Recorder.
 	Unobserved traffic.FieldSet
 	// ClockOffset is the error of the host's wall clock.

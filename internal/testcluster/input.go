@@ -45,7 +45,13 @@ func (i *input) Collect(epoch traffic.Epoch) meter.Measurement {
 		if f.Interface != "" {
 			i.recorder.SelectInterface(f.Interface)
 		}
-		i.recorder.AddHeader(f.buildHeader(), uint32(f.Packets), f.Bytes)
+		if header := f.buildHeader(); i.host.NamesCustomers {
+			sample := header.Sample(uint32(f.Packets), f.Bytes)
+			sample.Customer = settings.Customers.Lookup(header.Destination, header.DstPort, header.Protocol)
+			i.recorder.Add(sample)
+		} else {
+			i.recorder.AddHeader(header, uint32(f.Packets), f.Bytes)
+		}
 		i.recorder.PacketCount += f.Packets
 		i.recorder.ByteCount += f.Bytes
 	}

@@ -104,7 +104,7 @@ func TestSpoolThatOpenCannotReadIsNotOverwritten(t *testing.T) {
 	addSummaries(t, spool, 2, 10)
 	// This is the state after an input/output error of the file's open call. A directory cannot be opened either.
 	testkit.RequireNoError(t, errors.Join(spool.Close(), os.Rename(path, path+".saved"), os.Mkdir(path, 0o700)))
-	spool = &Spool{path: path, limitBytes: 1 << 20, timeout: time.Hour}
+	spool = &Spool{path: path, limitBytes: 1 << 20, timeout: time.Hour, retentionState: retentionState{readDiskSpace: readDiskSpace}}
 	spool.openErr = spool.loadFile()
 	defer spool.Close()
 	_, _ = spool.Add(7, []byte("seven"))
@@ -120,7 +120,7 @@ func TestSpoolThatOpenCannotReadIsNotOverwritten(t *testing.T) {
 func TestHungReadOfAnUnreadableSpoolDoesNotBlockCompact(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "spool")
 	testkit.RequireNoError(t, syscall.Mkfifo(path, 0o600)) // Opening it for reading blocks until it has a writer.
-	spool := &Spool{path: path, limitBytes: 1 << 20, timeout: time.Hour, reloadCount: MaxEpochCount}
+	spool := &Spool{path: path, limitBytes: 1 << 20, timeout: time.Hour, retentionState: retentionState{readDiskSpace: readDiskSpace}, reloadCount: MaxEpochCount}
 	if err := spool.Compact(); err == nil || spool.probeResults == nil {
 		t.Fatalf("Compact() = %v, expected an error while the read continues", err)
 	}

@@ -66,10 +66,14 @@ type retentionState struct {
 	segments []segment
 	// isLost is the last argument of SelectRefill, or nil.
 	isLost func(Receipt) bool
+	// spareBytes is what the segments may take whatever the limit, by the writer's last reading of the disk. It needs usesSpareDisk.
+	spareBytes    int64
+	usesSpareDisk bool
+	readDiskSpace func(directory string) (availableBytes, totalBytes int64)
 }
 
 // Acknowledge is Resolve for a summary that a shard has answered. The spool retains the summary for a
-// day, while the pending ones leave room for it. A further call replaces the receipt.
+// day, while the pending ones or the spare disk leave room for it. A further call replaces the receipt.
 func (s *Spool) Acknowledge(epoch traffic.Epoch, receipt Receipt) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -316,15 +317,39 @@ func TestExactTotalsOutlastTablesButDisplaceNoEpoch(t *testing.T) {
 	}
 }
 
-// This test shows an open bug, and fails once the default limit retains half a day of a busy edge's acknowledged summaries.
-func TestKnownBugBusyEdgeRetainsLessThanADay(t *testing.T) {
-	const summaryBytes, epochCount = 100_000, MaxEpochCount / 2
-	spool := &Spool{limitBytes: 256 << 20}
-	for number := range uint32(epochCount) {
-		spool.segments = append(spool.segments, segment{1 + number, summaryBytes})
-		spool.retained = append(spool.retained, retainedSummary{epoch: traffic.Epoch(number), size: summaryBytes, segment: 1 + number})
+// The shard is lost after deliveredCount epochs, and the backlog of its outage then takes most of the limit.
+func TestSpareDiskRetainsBeyondTheLimitAndYieldsFirst(t *testing.T) {
+	const summarySize, limitBytes, totalBytes, deliveredCount, end = 100_000, 1 << 20, 1 << 30, 50, 59
+	directory := t.TempDir()
+	var availableBytes atomic.Int64
+	availableBytes.Store(totalBytes / 2)
+	openWithSpareDisk := func() *Spool {
+		spool := openSpool(t, directory, limitBytes)
+		spool.readDiskSpace = func(string) (int64, int64) { return availableBytes.Load(), totalBytes }
+		spool.timeout = time.Hour
+		spool.UseSpareDisk()
+		spool.SelectRefill(isAnyReceipt)
+		return spool
 	}
-	if spool.selectEvictedSegment() < 0 {
-		t.Error("no segment is evicted, so the bug is gone: make this a regression test, and remove its known issue")
+	spool := openWithSpareDisk()
+	deliverSummaries(t, spool, 0, deliveredCount, summarySize)
+	for epoch := traffic.Epoch(deliveredCount); epoch < end; epoch++ {
+		_, err := spool.Add(epoch, makeSummary(epoch, summarySize))
+		testkit.RequireNoError(t, errors.Join(err, spool.Compact()))
+	}
+	testkit.RequireNoError(t, spool.Close())
+	spool = openWithSpareDisk()
+	testkit.RequireNoError(t, spool.Compact())
+	if actual := readSendable(t, spool, summarySize); !slices.Equal(actual, listEpochs(0, end)) {
+		t.Errorf("with half of the disk free the spool has the epochs %v, expected all %d", actual, end)
+	}
+	testkit.RequireNoError(t, spool.Close())
+
+	availableBytes.Store(totalBytes / 10)
+	spool = openWithSpareDisk()
+	defer spool.Close()
+	testkit.RequireNoError(t, spool.Compact())
+	if byteCount := spool.sumSegmentBytes(); byteCount > limitBytes || !slices.Equal(spool.PendingEpochs(), listEpochs(deliveredCount, end)) {
+		t.Errorf("with a tenth of the disk free the segments take %d bytes, and the epochs %v are pending", byteCount, spool.PendingEpochs())
 	}
 }

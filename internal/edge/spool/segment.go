@@ -28,6 +28,9 @@ const (
 	minSegmentCount = 16
 	// freeBytes is the space that segments leave to the edge's other files, such as a customer map.
 	freeBytes = 64 << 20
+	// After UseSpareDisk, segments may take the space that would be free without them divided by spareDivisor,
+	// as long as the file system's size divided by minFreeDivisor stays free.
+	spareDivisor, minFreeDivisor = 4, 5
 	// indexEntrySize holds an epoch, the size of its summary, and its receipt.
 	indexEntrySize = 8 + 4 + receiptSize
 )
@@ -159,6 +162,14 @@ func (s *Spool) addSegment(batch []retainedSummary, payloads [][]byte) error {
 	return nil
 }
 
+// UseSpareDisk lets the retained summaries exceed the spool's limit, up to a day of them, while the file system has ample space.
+// A backlog then does not displace them either, which matters while the shard that has lost them is down.
+func (s *Spool) UseSpareDisk() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.usesSpareDisk = true
+}
+
 // selectEvictedSegment returns the index of a segment that is obsolete or exceeds a limit, or -1.
 func (s *Spool) selectEvictedSegment() int {
 	if len(s.segments) == 0 {
@@ -172,7 +183,7 @@ func (s *Spool) selectEvictedSegment() int {
 		if stored.segment == 0 {
 			continue
 		} else if s.segments[position].number != stored.segment {
-			position = slices.IndexFunc(s.segments, func(other segment) bool { return other.number == stored.segment })
+			position, _ = slices.BinarySearchFunc(s.segments, stored.segment, func(other segment, number uint32) int { return cmp.Compare(other.number, number) })
 		}
 		if usages[position].summaryCount++; stored.isRefill {
 			usages[position].refillCount++
@@ -190,7 +201,7 @@ func (s *Spool) selectEvictedSegment() int {
 	switch {
 	case len(s.retained)-usages[0].summaryCount >= MaxEpochCount:
 		return 0
-	case byteCount > s.limitBytes:
+	case byteCount > s.limitBytes && s.sumSegmentBytes() > s.spareBytes:
 		return max(oldest, 0)
 	default:
 		return -1
@@ -201,8 +212,11 @@ func (s *Spool) selectEvictedSegment() int {
 // number. Outside a refill, it also deletes the oldest while the disk has less left than freeBytes and than the segments take.
 func (s *Spool) evictSegments(evictsAll bool) (evictedCount int) {
 	for ; ; evictedCount++ {
-		availableBytes := s.readAvailableBytes()
+		availableBytes, totalBytes := s.readDiskSpace(filepath.Dir(s.path))
 		s.mutex.Lock()
+		if usableBytes := availableBytes + s.sumSegmentBytes(); s.usesSpareDisk && totalBytes > 0 {
+			s.spareBytes = min(usableBytes/spareDivisor, usableBytes-totalBytes/minFreeDivisor)
+		}
 		index := len(s.segments) - 1
 		if !evictsAll {
 			if index = s.selectEvictedSegment(); index < 0 && availableBytes < min(freeBytes, s.sumSegmentBytes()) && s.listRefills() == nil {
@@ -228,11 +242,13 @@ func (s *Spool) sumSegmentBytes() (total int64) {
 	return total
 }
 
-// readAvailableBytes returns the free space of the spool's file system, or freeBytes if that is unknown.
-func (s *Spool) readAvailableBytes() int64 {
+// readDiskSpace returns the free space and the size of the file system of directory, or freeBytes and 0 if those are unknown.
+func readDiskSpace(directory string) (availableBytes, totalBytes int64) {
 	var status unix.Statfs_t
-	if unix.Statfs(filepath.Dir(s.path), &status) != nil || status.Blocks == 0 {
-		return freeBytes
+	if unix.Statfs(directory, &status) != nil || status.Blocks == 0 {
+		return freeBytes, 0
 	}
-	return int64(float64(min(status.Bavail, freeBytes)) * float64(status.Bsize))
+	// Some network file systems state nearly 2^64 blocks.
+	convertBlocks := func(blockCount uint64) int64 { return int64(min(float64(blockCount)*float64(status.Bsize), 1<<60)) }
+	return convertBlocks(status.Bavail), convertBlocks(status.Blocks)
 }

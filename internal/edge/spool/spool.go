@@ -109,7 +109,7 @@ func Open(directory string, limitBytes int64) (*Spool, error) {
 
 func newSpool(directory string, limitBytes int64) *Spool {
 	s := &Spool{path: filepath.Join(directory, "spool"), limitBytes: limitBytes, timeout: diskTimeout}
-	s.unwrittenRetained = map[traffic.Epoch][]byte{}
+	s.unwrittenRetained, s.readDiskSpace = map[traffic.Epoch][]byte{}, readDiskSpace
 	return s
 }
 
