@@ -2,8 +2,10 @@ package edge
 
 import (
 	"cmp"
+	"slices"
 	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -44,11 +46,24 @@ func (e *edge) collectEpoch(epoch traffic.Epoch) []meter.Measurement {
 			measurement.Missing = cmp.Or(measurement.Missing, traffic.ReasonDeadInput)
 		}
 		// Feature version 4 brings the marks of a clock and of a template, and the totals of interfaces.
-		if !e.schemas.acceptsUnverifiedClock() {
+		// Before any configuration the edge keeps the last two, and its summary is held until isReadable.
+		if !e.schemas.acceptsUnverifiedClock() && (e.schemas.getConfiguration() != nil || e.uplink.HasLeader()) {
 			if measurement.Interfaces = nil; measurement.IsTemplateUnconfirmed {
 				measurement.Missing = cmp.Or(measurement.Missing, traffic.ReasonNoTemplate)
 			}
 		}
 	}
 	return measurements
+}
+
+// isReadable reports whether the shard accepts all that collectEpoch may have left in the summary encoded.
+func (e *edge) isReadable(encoded []byte) bool {
+	if e.schemas.acceptsUnverifiedClock() {
+		return true
+	}
+	whole, _ := summary.Parse(encoded) // The shard refuses one that is invalid.
+	return !slices.ContainsFunc(e.inputs, func(input directionInput) bool {
+		own := whole.SelectDirection(input.direction)
+		return own != nil && (own.Interfaces != "" || own.IsTemplateUnconfirmed)
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/edge/detector"
 	"github.com/rivermark/sketchmon/internal/edge/join"
@@ -65,6 +66,8 @@ type Config struct {
 	Join *JoinConfig
 	// OnReady, unless nil, is called once: when the inputs count, or after 5 s if the edge has yet to join.
 	OnReady func()
+	// OnRecount, unless nil, gets each epoch that is sealed again, and the map under which that is. It must not block.
+	OnRecount func(traffic.Epoch, *customer.Map)
 	// Customers and Metrics may be shared by the edges of one process and cluster.
 	Customers *CustomerCache
 	Metrics   *Metrics

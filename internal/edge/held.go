@@ -74,19 +74,19 @@ func decodeHeldSummary(payload []byte) heldSummary {
 	return h
 }
 
-// spoolSummary adds a summary to the spool, which holds it unless the clock is known to be right, the exporters are known and mayBeRecounted is false.
-func (e *edge) spoolSummary(epoch traffic.Epoch, encoded []byte, missing traffic.Reason, mayBeRecounted bool) (droppedCount int, isHeld bool, err error) {
+// spoolSummary adds a summary to the spool, which holds it unless the clock is known to be right, the exporters are known and awaitsConfiguration is false.
+func (e *edge) spoolSummary(epoch traffic.Epoch, encoded []byte, missing traffic.Reason, awaitsConfiguration bool) (droppedCount int, isHeld bool, err error) {
 	uptime, bootTime := e.readBootTime()
 	held := heldSummary{bootID: uptime.BootID, bootTime: bootTime, runUptime: e.startUptime, replacement: encoded, summary: encoded}
 	if e.isClockVerified {
 		if missing != "" || uptime.Elapsed-e.verifiedUptime <= maxUncheckedAge && !e.awaitsExporters.Load() && !e.lacksExporter(epoch, held) {
-			if mayBeRecounted {
+			if awaitsConfiguration {
 				held.replacement = nil
 				droppedCount, err = e.spool.Hold(epoch, held.encode())
 			} else {
 				droppedCount, err = e.spool.Add(epoch, encoded)
 			}
-			return droppedCount, mayBeRecounted, err
+			return droppedCount, awaitsConfiguration, err
 		}
 		held.verifiedUptime = max(1, e.verifiedUptime)
 		if e.verifiedSlew != nil {
@@ -127,6 +127,9 @@ func (e *edge) releaseSummaries(clocks uplink.Clocks) {
 		released, isDecided := e.decideSummary(epoch, held, clocks, hasEarlier && epoch > earlierEpoch)
 		if !isDecided || !bytes.Equal(summary.RemoveClockMark(released), held.summary) || bytes.Equal(held.summary, held.replacement) {
 			return released, isDecided
+		}
+		if !e.isReadable(held.summary) {
+			return nil, false
 		}
 		recounted, isDecided := e.recountSummary(epoch, held.summary, growthLimit)
 		growthLimit = max(0, growthLimit+len(held.summary)-len(recounted))

@@ -149,6 +149,9 @@ func (e *edge) recountSummary(epoch traffic.Epoch, sealed []byte, growthLimit in
 			memory.NoteRecount(epoch, pull.ComputeDigest(sealed), pull.ComputeDigest(resealed))
 		}
 	}
+	if e.OnRecount != nil {
+		e.OnRecount(epoch, customers)
+	}
 	return resealed, true
 }
 

@@ -75,7 +75,7 @@ func (e *edge) sealEpoch(epoch traffic.Epoch, measurements []meter.Measurement, 
 	retainedCount, refillCount := e.spool.CountRetained()
 	e.Metrics.retainedSummaries.Set(float64(retainedCount))
 	e.Metrics.pendingSummaries.Set(float64(len(e.spool.PendingEpochs()) + refillCount))
-	droppedCount, isHeld, err := e.spoolSummary(epoch, encoded, missing, e.keepSamples(epoch, measurements, encoded))
+	droppedCount, isHeld, err := e.spoolSummary(epoch, encoded, missing, e.keepSamples(epoch, measurements, encoded) || !e.isReadable(encoded))
 	if errors.Is(err, spool.ErrSealed) {
 		e.recordLoss(epoch, "the clock repeated the epoch, and its first summary stands")
 		return

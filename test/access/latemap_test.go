@@ -47,6 +47,7 @@ func TestCustomerTokenReadsNoOtherTrafficUnderALateMap(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		time.Sleep(traffic.EpochDuration)
 		host := f.NewHost("hidden-1")
+		host.NamesCustomers = true
 		host.ListFlows = func(traffic.Epoch, traffic.Direction) (flows []testcluster.Flow) {
 			for index, address := range []string{"192.0.2.1", "192.0.2.2", "192.0.2.3", "198.51.100.1"} {
 				flows = append(flows, testcluster.Flow{Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr(address), DstPort: 443, Packets: ownPackets, Bytes: 100 * ownPackets})

@@ -1,13 +1,13 @@
 package layers
 
 import (
-	"slices"
+	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/edge"
-	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -38,19 +38,35 @@ func TestAnswersNameAnEdgeInTheWrongLayer(t *testing.T) {
 	})
 }
 
-// This test shows an open bug, and fails once the edge keeps the refused summaries for a corrected enrollment.
-func TestKnownBugCountsOfAnEdgeInTheWrongLayerAreDropped(t *testing.T) {
+// The edge starts before its first epoch is moved back, and by then the refused epochs are over an hour old.
+func TestCorrectedEnrollmentDeliversTheCountsThatTheWrongLayerRefused(t *testing.T) {
 	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
 		f.startRouter("misplaced", api.NewEdge{Region: "fra"}, flowDelay)
-		epoch := traffic.EpochAt(time.Now()) + 6
-		time.Sleep(2 * time.Minute)
+		start := time.Now().Truncate(time.Minute).Add(2 * time.Minute)
+		request := query.Request{Dimension: traffic.DstPort, Start: start, End: start.Add(time.Minute), Layer: flows}
+		time.Sleep(5 * time.Minute)
+		routerPackets := f.query(request).Total
 		host := f.hosts["misplaced"]
 		host.Stop()
-		stored, err := spool.Open(host.Config.DataDirectory, edge.DefaultSpoolBytes)
-		testkit.RequireNoError(t, err)
-		defer stored.Close()
-		if stored.IsRetained(epoch) || slices.Contains(stored.PendingEpochs(), epoch) {
-			t.Error("the edge has kept a refused summary, so the bug is gone: make this a regression test, and remove its known issue")
+		testkit.RequireNoError(t, f.Admin().RemoveEdges(t.Context(), []string{host.Name}))
+		testkit.RequireNoError(t, os.Remove(filepath.Join(host.Config.DataDirectory, host.Name+".yaml")))
+		f.hosts["server"].Stop()
+		f.hosts["router"].Stop()
+		time.Sleep(time.Hour)
+		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "ams-core", Layer: flows}))
+		host.Start()
+		time.Sleep(time.Minute)
+		if actual := f.query(request).Total; actual != routerPackets {
+			t.Errorf("the layer has %g packets from before the enrollment, expected only the other router's %g", actual, routerPackets)
+		}
+		testkit.RequireNoError(t, f.Admin().CorrectDates(t.Context(), []string{host.Name}, url.Values{"since": {start.UTC().Format(time.RFC3339)}}))
+		for range 2 { // The second start must add nothing.
+			host.Stop()
+			host.Start()
+			time.Sleep(2 * time.Minute)
+			if answer := f.query(request); answer.Partial || routerPackets == 0 || answer.Total != 2*routerPackets {
+				t.Errorf("the layer has %g packets with the coverage %+v, expected %g of each router", answer.Total, answer.Coverage, routerPackets)
+			}
 		}
 	})
 }

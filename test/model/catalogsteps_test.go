@@ -67,6 +67,7 @@ func (w *world) addHost(region string, firstEpoch traffic.Epoch) *host {
 		joinedAt:      time.Now(),
 		isCovered:     map[traffic.Epoch]bool{},
 		measured:      map[traffic.Epoch]int{},
+		recounted:     map[traffic.Epoch]int{},
 	}
 	h.CountsEgress = w.random.IntN(3) > 0
 	mayReuseName := w.random.IntN(3) > 0

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/edge/detector"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/testcluster"
@@ -71,6 +72,8 @@ type host struct {
 	id traffic.EdgeID
 	// measured has the prefixCount of the customer map of each epoch that the edge has counted whole.
 	measured map[traffic.Epoch]int
+	// recounted has that of the map under which the edge has sealed such an epoch again.
+	recounted map[traffic.Epoch]int
 	// detector counts the standing queries of the edge's ingress.
 	detector *detector.Detector
 }
@@ -131,6 +134,11 @@ func (h *host) observeEdge() {
 		defer h.mutex.Unlock()
 		h.measured[settings.Epoch] = settings.Customers.PrefixCount()
 	}
+	h.Config.OnRecount = func(epoch traffic.Epoch, customers *customer.Map) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.recounted[epoch] = customers.PrefixCount()
+	}
 	h.OnExit = func(err error) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
@@ -188,3 +196,11 @@ func (h *host) refreshID() traffic.EdgeID {
 
 // hasExited reports whether the host has shut down, and its edge has left or given up.
 func (h *host) hasExited() bool { return h.shouldLeave && !h.IsRunning() }
+
+// findCountedMap returns the prefixCount of the map under which the source of s has the host's epoch. A recount changes no sample.
+func (h *host) findCountedMap(s selection, epoch traffic.Epoch) (prefixCount int, isMeasured bool) {
+	if prefixCount, isMeasured = h.recounted[epoch]; !isMeasured || s.isPulled || s.isFromRows {
+		prefixCount, isMeasured = h.measured[epoch]
+	}
+	return prefixCount, isMeasured
+}

@@ -16,6 +16,9 @@ func TestLateMapLeavesTheBoundsAndTheShareOfAnUnchangedCustomer(t *testing.T) {
 		w := &world{t: t, hosts: map[string]*testcluster.Host{}, Cluster: testcluster.Start(t, testcluster.Options{})}
 		must(w.Admin().SetCustomers(t.Context(), []byte(rows+"192.0.2.1/32,bolt,\n192.0.2.9/32,bolt,\n")))
 		w.startHost("a", "ams", 0, nil)
+		w.hosts["a"].Stop()
+		w.hosts["a"].NamesCustomers = true
+		w.hosts["a"].Start()
 		w.startHost("b", "fra", 0, nil)
 		time.Sleep(30 * time.Second)
 		period := w.runOutage(func() {

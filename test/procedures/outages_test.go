@@ -110,12 +110,20 @@ func TestEdgeWithoutAnyMapCountsByCustomerOnceItHasOne(t *testing.T) {
 		must(w.Admin().SetCustomers(t.Context(), formatSoleOwnerMap("cask")))
 		time.Sleep(30 * time.Second)
 		h := w.NewHost("fresh")
+		h.ListFlows = func(epoch traffic.Epoch, direction traffic.Direction) []testcluster.Flow {
+			flows := testcluster.GenerateFlows(h.Index, 1, epoch, direction)
+			flows[0].Interface = "eth0" // The later flows stay on it.
+			return flows
+		}
 		testkit.RequireNoError(t, h.Enroll(api.NewEdge{Region: "sin"}))
 		period := w.runOutage(func() {
 			h.SetCutOff(true)
 			h.Start()
 		}, func() { h.SetCutOff(false) })
 		w.expectCompleteCount(period, "cask", true)
+		if answer := w.query("dimension=interface&region=sin" + period); answer.Partial || answer.Results[0].Key != "eth0" {
+			t.Errorf("the interfaces are %+v with the coverage %+v, expected all of eth0", answer.Results, answer.Coverage)
+		}
 	})
 }
 

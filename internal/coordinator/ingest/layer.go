@@ -16,7 +16,7 @@ func (a *admission) refuseForLayer(candidate store.Summary, decoded *summary.Sum
 	candidate.Data = decoded.EncodeAsMissing(traffic.ReasonWrongLayer)
 	a.submitSummary(candidate, isLive, func(outcome ingestpb.Acknowledgement_Outcome, detail string) {
 		if outcome == ingestpb.Acknowledgement_OUTCOME_ACCEPTED || outcome == ingestpb.Acknowledgement_OUTCOME_DUPLICATE {
-			outcome, detail = ingestpb.Acknowledgement_OUTCOME_INVALID, cause.Error()
+			outcome, detail = ingestpb.Acknowledgement_OUTCOME_INVALID, ingestpb.WrongLayerPrefix+cause.Error()
 		}
 		acknowledge(outcome, detail)
 	})

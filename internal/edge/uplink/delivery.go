@@ -107,7 +107,7 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	epoch := traffic.Epoch(acknowledgement.GetEpoch())
 	if digest := acknowledgement.Digest; digest != nil {
 		// buildMessage reports a summary that cannot be read.
-		if data, _ := u.config.Spool.Read(epoch); len(data) == 0 || xxhash.Sum64(data) != *digest {
+		if data, _, _ := u.readSummary(epoch); len(data) == 0 || xxhash.Sum64(data) != *digest {
 			return
 		}
 	}
@@ -120,12 +120,21 @@ func (u *Uplink) handleAcknowledgement(l *link, acknowledgement *ingestpb.Acknow
 	case ingestpb.Acknowledgement_OUTCOME_ACCEPTED, ingestpb.Acknowledgement_OUTCOME_DUPLICATE:
 		err = u.config.Spool.Acknowledge(epoch, u.newReceipt(l, epoch, acknowledgement.GetActivation()))
 	case ingestpb.Acknowledgement_OUTCOME_CONFLICT, ingestpb.Acknowledgement_OUTCOME_EXPIRED:
-		// Another activation may accept the summary, or must detect the conflict again.
 		u.config.OnRefusal(epoch, outcomeName+": "+acknowledgement.GetDetail())
-		err = u.config.Spool.Acknowledge(epoch, u.newReceipt(l, epoch, acknowledgement.GetActivation()))
+		if _, isAdopted, _ := u.readSummary(epoch); isAdopted {
+			// The operator may yet move the edge's first epoch back, so the next configuration selects the summary again.
+			err = u.config.Spool.Unseal(epoch)
+		} else {
+			// Another activation may accept the summary, or must detect the conflict again.
+			err = u.config.Spool.Acknowledge(epoch, u.newReceipt(l, epoch, acknowledgement.GetActivation()))
+		}
 	case ingestpb.Acknowledgement_OUTCOME_INVALID:
 		u.config.OnRefusal(epoch, outcomeName+": "+acknowledgement.GetDetail())
-		err = u.config.Spool.Resolve(epoch)
+		if strings.HasPrefix(acknowledgement.GetDetail(), ingestpb.WrongLayerPrefix) {
+			err = u.config.Spool.Acknowledge(epoch, spool.Receipt{Sender: u.identifySender(), Shard: wrongLayerShard})
+		} else {
+			err = u.config.Spool.Resolve(epoch)
+		}
 	case ingestpb.Acknowledgement_OUTCOME_NOT_ENDED:
 		if epoch.End().After(u.config.Now()) {
 			// Both clocks agree that the epoch was sealed early, before the edge's clock was corrected.
@@ -211,7 +220,7 @@ func (u *Uplink) buildMessage(l *link) (message *ingestpb.EdgeMessage, feed *Fee
 	if isSelected {
 		var err error
 		isRefill := u.config.Spool.IsRetained(epoch)
-		if message.Summary, err = u.config.Spool.Read(epoch); errors.Is(err, spool.ErrDamaged) {
+		if message.Summary, _, err = u.readSummary(epoch); errors.Is(err, spool.ErrDamaged) {
 			u.config.Logger.Error("the summary is lost and its epoch stays missing", "error", err)
 			_ = u.config.Spool.Resolve(epoch) // on failure, the next start reaches the same result
 		} else if err != nil {

@@ -1,7 +1,10 @@
 package uplink
 
 import (
+	"math"
+
 	"github.com/rivermark/sketchmon/internal/edge/spool"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
@@ -11,6 +14,23 @@ import (
 
 // refillMarginEpochCount allows for the error of the clock that has dated a backup. A surplus summary is a duplicate.
 const refillMarginEpochCount = 6
+
+// wrongLayerShard is Receipt.Shard of a summary that no shard has counted, because it did not fit the edge's layer.
+// The host's next enrollment in that cluster adopts it.
+const wrongLayerShard = math.MaxUint32
+
+// readSummary is Spool.Read. isAdopted is set for a retained summary of the host's previous edge, which the result has as the present edge's.
+func (u *Uplink) readSummary(epoch traffic.Epoch) (data []byte, isAdopted bool, err error) {
+	if data, err = u.config.Spool.Read(epoch); data == nil || !u.config.Spool.IsRetained(epoch) {
+		return data, false, err
+	}
+	edge := u.credential.Load().EdgeID
+	if header, err := summary.ParseHeader(data); err != nil || header.Edge == edge {
+		return data, false, nil
+	}
+	data, err = summary.ReplaceIdentity(data, edge, epoch)
+	return data, true, err
+}
 
 func (u *Uplink) identifySender() spool.Sender {
 	current := u.credential.Load()
@@ -58,15 +78,18 @@ func mayBeLost(receipt spool.Receipt, activations []*ingestpb.Activation) bool {
 }
 
 // selectRefill applies the activations of the leader's configuration. The summaries of
-// an earlier identity of the host are left out, also one with the same edge ID in another cluster.
+// an earlier identity of the host are left out unless its layer has refused them, also one with the same edge ID in another cluster.
 func (u *Uplink) selectRefill(activations []*ingestpb.Activation) {
 	sender := u.identifySender()
 	refillCount := u.config.Spool.SelectRefill(func(receipt spool.Receipt) bool {
+		if receipt.Shard == wrongLayerShard {
+			return receipt.Sender.Edge != sender.Edge && receipt.Sender.AuthorityChecksum == sender.AuthorityChecksum
+		}
 		return receipt.Sender.IsSameEdge(sender) && mayBeLost(receipt, activations)
 	})
 	u.activations.Store(&activations)
 	if refillCount > 0 {
-		u.config.Logger.Info("sending acknowledged summaries again, since the shard was restored", "summary_count", refillCount)
+		u.config.Logger.Info("sending summaries again, since the shard was restored or the edge has left the wrong layer", "summary_count", refillCount)
 	}
 }
 

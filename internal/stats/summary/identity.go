@@ -10,7 +10,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// ReplaceIdentity returns a copy of encoded, a result of Seal or Join, that is of edge and epoch. It serves load tests.
+// ReplaceIdentity returns a copy of encoded, a result of Seal or Join, that is of edge and epoch.
 // The tables of a count sketch decode only in their own epoch.
 func ReplaceIdentity(encoded []byte, edge traffic.EdgeID, epoch traffic.Epoch) ([]byte, error) {
 	r := reader{data: encoded}
