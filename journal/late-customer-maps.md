@@ -31,4 +31,4 @@ The first version changed only the coordinators, and the script of the cut-off e
 
 ## What remains
 
-Pulls and count sketches still lack such an edge. Sample rows have it only under a filter by one unchanged customer. A renamed customer loses all its addresses to the new name, so its counts are only bounded.
+A cut-off edge now [counts again](recounts.md), so this applies where it cannot. Pulls and count sketches still lack such an edge. Sample rows have it only under a filter by one unchanged customer. A renamed customer loses all its addresses to the new name, so its counts are only bounded.

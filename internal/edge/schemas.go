@@ -69,7 +69,7 @@ func loadSchemaStore(directory string, cache *CustomerCache, logger *slog.Logger
 		logger.Warn("the disk does not respond; the edge counts no customer until it does, or a coordinator sends the configuration")
 	case isAbsent:
 		if s.lastMap = cache.loadNewestStored(); s.lastMap == nil {
-			logger.Info("the edge has no configuration yet; it counts no customer until it reaches a coordinator")
+			logger.Info("the edge has no configuration yet; it keeps its samples, and counts them by customer once it reaches a coordinator")
 		}
 	default:
 		_ = s.loadMaps(s.getConfiguration(), func(uint64, []byte) ([]byte, error) { return nil, fs.ErrNotExist }) // run repeats it, and logs the error.

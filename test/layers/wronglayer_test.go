@@ -2,8 +2,6 @@ package layers
 
 import (
 	"net/url"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -49,7 +47,7 @@ func TestCorrectedEnrollmentDeliversTheCountsThatTheWrongLayerRefused(t *testing
 		host := f.hosts["misplaced"]
 		host.Stop()
 		testkit.RequireNoError(t, f.Admin().RemoveEdges(t.Context(), []string{host.Name}))
-		testkit.RequireNoError(t, os.Remove(filepath.Join(host.Config.DataDirectory, host.Name+".yaml")))
+		host.Name = "corrected"
 		f.hosts["server"].Stop()
 		f.hosts["router"].Stop()
 		time.Sleep(time.Hour)

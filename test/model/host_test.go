@@ -197,9 +197,9 @@ func (h *host) refreshID() traffic.EdgeID {
 // hasExited reports whether the host has shut down, and its edge has left or given up.
 func (h *host) hasExited() bool { return h.shouldLeave && !h.IsRunning() }
 
-// findCountedMap returns the prefixCount of the map under which the source of s has the host's epoch. A recount changes no sample.
-func (h *host) findCountedMap(s selection, epoch traffic.Epoch) (prefixCount int, isMeasured bool) {
-	if prefixCount, isMeasured = h.recounted[epoch]; !isMeasured || s.isPulled || s.isFromRows {
+// findCountedMap returns the prefixCount of the map under which the host's summary of epoch is, or with readsSamples its samples.
+func (h *host) findCountedMap(epoch traffic.Epoch, readsSamples bool) (prefixCount int, isMeasured bool) {
+	if prefixCount, isMeasured = h.recounted[epoch]; !isMeasured || readsSamples {
 		prefixCount, isMeasured = h.measured[epoch]
 	}
 	return prefixCount, isMeasured

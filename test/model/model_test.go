@@ -131,7 +131,8 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 		return e
 	}
 	e.flows = h.listFlows(epoch, s.direction)
-	prefixCount, isMeasured := h.findCountedMap(s, epoch)
+	// A pull of a pushed dimension may use the summary.
+	prefixCount, isMeasured := h.findCountedMap(epoch, s.isFromRows)
 	if isMeasured && s.dimension == traffic.Customer && !s.isPulled && !s.isFromRows && prefixCount != m.findCustomerMap(epoch).prefixCount {
 		if index := slices.IndexFunc(m.customerMaps, func(other *customerMap) bool { return other.prefixCount == prefixCount }); index > 0 {
 			e.staleMap = m.customerMaps[index]
@@ -162,7 +163,7 @@ func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
 		return max(first, customers.firstEpoch) <= min(last, customers.copiedEpoch) && (customers == m.customerMaps[1] || readsSamples || len(m.blindSpans) > 0)
 	}
 	hasUsedWrongMap := func(h *host) bool {
-		prefixCount, isMeasured := h.findCountedMap(s, epoch)
+		prefixCount, isMeasured := h.findCountedMap(epoch, readsSamples)
 		return isMeasured && prefixCount != m.findCustomerMap(epoch).prefixCount && (prefixCount == 0 || readsSamples || len(m.blindSpans) > 0)
 	}
 	return s.dimension == traffic.Customer && (slices.ContainsFunc(m.customerMaps[1:], isCopiedLate) || slices.ContainsFunc(m.hosts, hasUsedWrongMap))

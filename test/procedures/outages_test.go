@@ -127,6 +127,25 @@ func TestEdgeWithoutAnyMapCountsByCustomerOnceItHasOne(t *testing.T) {
 	})
 }
 
+// Once the edge keeps the names until it has a map, expect a complete answer, and delete the known issue.
+func TestKnownBugEdgeWithoutAnyMapLosesItsNamedCustomers(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w := startMappedWorld(t)
+		h := w.NewHost("fresh")
+		h.NamesCustomers = true
+		testkit.RequireNoError(t, h.Enroll(api.NewEdge{Region: "sin"}))
+		period := w.runOutage(func() {
+			h.SetCutOff(true)
+			h.Start()
+		}, func() { h.SetCutOff(false) })
+		missing := w.query("dimension=customer" + period).Coverage.Missing
+		if w.query("dimension=dst_port"+period).Partial || len(missing) != 1 || missing[0].Reason != traffic.ReasonConfigurationMismatch {
+			t.Errorf("the answer by customer lacks %+v; if it lacks no edge, the bug is gone", missing)
+		}
+	})
+}
+
 // Once a restore keeps or marks the declared labels of an edge that is down, expect that, and delete the known issue.
 func TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown(t *testing.T) {
 	t.Parallel()
