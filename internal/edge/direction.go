@@ -2,11 +2,11 @@ package edge
 
 import (
 	"cmp"
-	"slices"
 	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/edge/meter"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"slices"
 )
 
 // directionInput is one direction that an edge counts. Each has its own totals and rate.

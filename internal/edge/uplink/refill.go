@@ -25,11 +25,11 @@ func (u *Uplink) readSummary(epoch traffic.Epoch) (data []byte, isAdopted bool, 
 		return data, false, err
 	}
 	edge := u.credential.Load().EdgeID
-	if header, err := summary.ParseHeader(data); err != nil || header.Edge == edge {
-		return data, false, nil
+	if header, parseErr := summary.ParseHeader(data); parseErr == nil && header.Edge != edge {
+		data, err = summary.ReplaceIdentity(data, edge, epoch)
+		isAdopted = true
 	}
-	data, err = summary.ReplaceIdentity(data, edge, epoch)
-	return data, true, err
+	return data, isAdopted, err
 }
 
 func (u *Uplink) identifySender() spool.Sender {
