@@ -8,7 +8,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | --- | --- | --- | --- |
 | leads-3, the rest | An edge that has never had a customer map loses its counts by customer if its program names the customers, or if the map changes before it gets one. | `TestKnownBugEdgeWithoutAnyMapLosesItsNamedCustomers` | [The other epochs are now counted again](recounts.md). A sample has no room for a name, and coordinators send no earlier map. |
 | K7, the rest | A shard that gets a new customer map late has only bounds for the customers that it changed. So has a busy edge late in an outage. | Scenario `late-map-costs-only-the-changed-customers`; `TestRowsOfAnUnchangedCustomerOutlastALateMap` | [A cut-off edge now counts again](recounts.md). A cut-off shard has acknowledged the summaries. |
-| K4 | After a restore, a host whose join token is no longer usable cannot deliver its counts. | `TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused` | One fix was reverted. [A receipt is designed](bugs/r5-K4-J9-leads-3-open.md), and not built. |
+| K4 | After a restore, a host whose join token is no longer usable cannot deliver its counts. | `TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused` | One fix was reverted. [A receipt is designed](bugs/r5-K4-J9-access-10-join-receipts.md), and not built. |
 | J9 | After a restore that loses two recoveries, a host that is down during the confirmation loses its earlier counts. | Scenario `known-bug-host-with-an-id-above-the-reservation-loses-its-spool` | As K4. |
 | K5, J21 | Edges do not find a cluster of one shard that is recovered at new addresses, and drop their counts after a day. | Scenario `limit-edges-lose-the-only-shard-at-new-addresses` | [Other shards tell the edges](bugs/edges-lose-a-shard-at-new-addresses.md), but a lone shard has none. |
 | K11 | An edge that is lost for good lacks the sample rows of its last 80 seconds. | Scenario `limit-lost-edge-lacks-its-last-rows` | Only that edge has the unsent rows. |
