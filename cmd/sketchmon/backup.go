@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -60,6 +62,17 @@ func writeBackupFile(command *cobra.Command, path string, write func(io.Writer) 
 	return configfile.SyncDirectory(filepath.Dir(file.Path()))
 }
 
+// checkBackupAddresses fails unless config has one of addresses, by which a backup that names no cluster is recognized.
+func checkBackupAddresses(config coordinator.Config, name string, addresses []string) error {
+	if slices.ContainsFunc(addresses, func(address string) bool {
+		return address == config.Peer.Address() || slices.Contains(config.Peers, address)
+	}) {
+		return nil
+	}
+	return fmt.Errorf("%s may be from another cluster: its coordinators are at %s, and the configuration has none of those addresses; "+
+		"if this shard has moved since the backup, pass --new-addresses", name, strings.Join(addresses, ", "))
+}
+
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE --config FILE",
@@ -70,6 +83,7 @@ func newRestoreCommand() *cobra.Command {
 	}
 	confirmLoss, flags := addLossFlag(command), command.Flags()
 	isAuthorityNew := flags.Bool("new-authority", false, "the cluster's certificate authority was replaced after the backup")
+	areAddressesNew := flags.Bool("new-addresses", false, "every coordinator of the shard has got another address since a backup that names no cluster")
 	retention := flags.Duration("retention", 0, "the shard's retention, which a backup that names no cluster lacks")
 	reportDays := flags.Int("report-retention-days", 0, "the shard's report_retention_days, which such a backup lacks too")
 	isScheduled := flags.Bool("scheduled", false, "read the scheduled backup with this ID from its destination, which needs no space for a file")
@@ -91,8 +105,12 @@ func newRestoreCommand() *cobra.Command {
 			return fmt.Errorf("%s is from a cluster with another certificate authority; if this cluster's was replaced after the backup, pass --new-authority", name)
 		}
 		stated := member.Retention{Summaries: *retention, Reports: time.Duration(*reportDays) * 24 * time.Hour}
+		options := replica.RestoreOptions{Metadata: stated.AddToMetadata(map[string]string{})}
+		if digest == 0 && !*areAddressesNew {
+			options.CheckAddresses = func(addresses []string) error { return checkBackupAddresses(config, name, addresses) }
+		}
 		return confirmLoss(loss, func() error {
-			return replica.RestoreWithMetadata(config.DataDirectory, config.Name, io.MultiReader(&start, input), time.Now(), stated.AddToMetadata(map[string]string{}))
+			return replica.RestoreWithOptions(config.DataDirectory, config.Name, io.MultiReader(&start, input), time.Now(), options)
 		})
 	}
 	return setCoordinatorAction(command, func(config coordinator.Config, arguments []string) error {

@@ -35,8 +35,8 @@ func runRootCommand(ctx context.Context, arguments ...string) (string, error) {
 	return output.String(), err
 }
 
-// A backup of release 2b44958 has nothing that identifies its cluster to a stopped coordinator.
-func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention(t *testing.T) {
+// A backup of release 2b44958 identifies its cluster to a stopped coordinator only by its members' addresses.
+func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress(t *testing.T) {
 	source, target := createCoordinator(t), createCoordinator(t)
 	config, err := coordinator.LoadConfig(source.ConfigFile)
 	testkit.RequireNoError(t, err)
@@ -61,7 +61,14 @@ func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention(t *testing.T) {
 	if _, err := runRootCommand(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), "--retention") {
 		t.Errorf("restore returned %v, expected a request for --retention", err)
 	}
-	output, err := runRootCommand(t.Context(), append(arguments, "--retention", "2h", "--report-retention-days", "90")...)
+	arguments = append(arguments, "--retention", "2h", "--report-retention-days", "90")
+	if _, err := runRootCommand(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), "may be from another cluster") {
+		t.Fatalf("restore returned %v, expected a refusal of the other cluster's backup", err)
+	}
+	testkit.RequireNoError(t, os.RemoveAll(source.DataDirectory))
+	_, err = runRootCommand(t.Context(), append(arguments, "--config", source.ConfigFile)...)
+	testkit.RequireNoError(t, err)
+	output, err := runRootCommand(t.Context(), append(arguments, "--new-addresses")...)
 	testkit.RequireNoError(t, err)
 	if !strings.Contains(output, "does not name its cluster") {
 		t.Errorf("restore printed %q, expected a notice that it cannot check the cluster", output)

@@ -18,8 +18,10 @@ type APIToken struct {
 	TokenHash []byte `json:"token_hash"`
 	IsAdmin   bool   `json:"is_admin,omitempty"`
 	// Customer is empty unless the token reads only that one's counts.
-	Customer  string    `json:"customer,omitempty"`
-	CreatedAt time.Time `json:"created_at"`
+	Customer string `json:"customer,omitempty"`
+	// DroppedDigest identifies the rows that Customer had when a map last dropped it. It needs feature version 5.
+	DroppedDigest uint64    `json:"dropped_digest,omitempty"`
+	CreatedAt     time.Time `json:"created_at"`
 	// ExpiresAt is zero for a token without an expiry, and RevokedAt until a revocation.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
@@ -76,6 +78,28 @@ func (c *Catalog) PrepareAPITokenRevocation(name string, now time.Time) (change 
 		}
 	}
 	return change, exists
+}
+
+// PrepareCustomerTokens returns the APITokens that accompany a map. dropped and added have the digests of the rows of the customers
+// that it drops and adds, by name. A name that returns with other rows is another customer's, so its tokens are revoked.
+// One that returns with the same rows undoes a mistake.
+func (c *Catalog) PrepareCustomerTokens(dropped, added map[string]uint64, now time.Time) (changed []APIToken) {
+	if c.FeatureVersion() < FifthFeatureVersion {
+		return nil
+	}
+	for _, token := range c.apiTokens.Scan {
+		if !token.RevokedAt.IsZero() {
+			continue
+		}
+		if digest, isDropped := dropped[token.Customer]; isDropped {
+			token.DroppedDigest = digest
+			changed = append(changed, token)
+		} else if digest, isAdded := added[token.Customer]; isAdded && digest != token.DroppedDigest {
+			token.RevokedAt = now.UTC().Truncate(time.Second)
+			changed = append(changed, token)
+		}
+	}
+	return changed
 }
 
 func (c *Catalog) setAPITokens(tokens []APIToken) {

@@ -48,6 +48,9 @@ func (c *Catalog) DescribeChange(change Change) string {
 		d.addIf(token.IsRevoked && (!previous.IsRevoked || token.IsLeaked() != previous.IsLeaked()), "revoke join token "+token.Name)
 	}
 	for _, token := range change.APITokens {
+		if _, exists := c.FindAPIToken(token.TokenHash); exists && token.RevokedAt.IsZero() {
+			continue
+		}
 		d.addIf(token.RevokedAt.IsZero() && token.IsAdmin, "create admin token "+token.Name)
 		d.addIf(token.RevokedAt.IsZero() && !token.IsAdmin && token.Customer == "", "create read token "+token.Name)
 		d.addIf(token.RevokedAt.IsZero() && token.Customer != "", "create token "+token.Name+" for customer "+token.Customer)

@@ -91,6 +91,8 @@ type Change struct {
 	FeatureVersion int `json:"feature_version,omitempty"`
 	// AnnouncedEpoch is the earliest epoch to which Arrivals may soon date an edge back. It needs feature version 3.
 	AnnouncedEpoch traffic.Epoch `json:"announced_epoch,omitempty"`
+	// EndsAnnouncement states that no further Arrivals follow the announcement. It needs feature version 5.
+	EndsAnnouncement bool `json:"ends_announcement,omitempty"`
 	// DelayedEnds widen the dates of edges to those that a Delay or a summary has given them on their shards. It needs feature version 3.
 	DelayedEnds []DelayedEnd `json:"delayed_ends,omitempty"`
 
@@ -138,7 +140,7 @@ func (c Change) IsEmpty() bool {
 	return c.Audit == nil && len(c.APITokens) == 0 && c.Fencing == nil && c.AlertRules == nil && len(c.AddedRelays)+len(c.RemovedRelays) == 0 &&
 		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
 		len(c.Shards)+len(c.JoinTokens)+len(c.Labels)+len(c.Amendments) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
-		c.AnnouncedEpoch == 0 && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
+		c.AnnouncedEpoch == 0 && !c.EndsAnnouncement && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
 }
 
 // HasDatedRecords reports whether the change adds to the past rosters, contracts or schemas, which a catalog holds until Prune.

@@ -27,7 +27,12 @@ type Arrival struct {
 
 // Announcement precedes the Arrivals that date edges back as far as FirstEpoch. Their changes apply from LastChangeEpoch at
 // the latest, so a shard that has the first shard's changes up to that epoch lacks none.
-type Announcement struct{ FirstEpoch, LastChangeEpoch traffic.Epoch }
+type Announcement struct {
+	FirstEpoch, LastChangeEpoch traffic.Epoch
+	// OpeningVersion is that of the announcing change until one with EndsAnnouncement, and 0 before feature version 5.
+	// A commit can take any time, so only that end shows that no change with such Arrivals is still under way.
+	OpeningVersion uint64 `json:",omitempty"`
+}
 
 // announcementEpochCount leaves at least 20 seconds for every shard to copy an announcement.
 const announcementEpochCount = 2
@@ -36,14 +41,26 @@ const announcementEpochCount = 2
 func (c *Catalog) Announcement() Announcement { return c.announcement }
 
 func (c *Catalog) applyAnnouncement(change Change) {
+	if change.EndsAnnouncement {
+		c.announcement.OpeningVersion = 0
+	}
 	if change.AnnouncedEpoch == 0 {
 		return
 	}
-	firstEpoch := change.AnnouncedEpoch
-	if change.FirstEpoch <= c.announcement.LastChangeEpoch {
-		firstEpoch = min(firstEpoch, c.announcement.FirstEpoch)
+	next := Announcement{change.AnnouncedEpoch, change.FirstEpoch + announcementEpochCount, c.announcement.OpeningVersion}
+	if change.FirstEpoch <= c.announcement.LastChangeEpoch || next.OpeningVersion != 0 {
+		next.FirstEpoch = min(next.FirstEpoch, c.announcement.FirstEpoch)
 	}
-	c.announcement = Announcement{firstEpoch, change.FirstEpoch + announcementEpochCount}
+	if next.OpeningVersion == 0 && c.FeatureVersion() >= FifthFeatureVersion {
+		next.OpeningVersion = c.version
+	}
+	c.announcement = next
+}
+
+// PrepareAnnouncementEnd returns the change that ends an announcement which has expired by currentEpoch, or which a wrong clock has dated.
+func (c *Catalog) PrepareAnnouncementEnd(currentEpoch traffic.Epoch) Change {
+	remainingCount := c.announcement.LastChangeEpoch - currentEpoch
+	return Change{EndsAnnouncement: c.announcement.OpeningVersion != 0 && (remainingCount <= 0 || remainingCount > maxPendingEpochCount)}
 }
 
 // PrepareDepartures returns those of requested whose edges are enrolled and not revoked.

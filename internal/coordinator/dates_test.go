@@ -171,6 +171,7 @@ func TestShardWithoutTheFirstMarksAnnouncedEpochsUntilTheAnnouncementExpires(t *
 			if hasExpired {
 				refreshedEpoch += 3
 				c.endEpoch(refreshedEpoch, 6*time.Second)
+				time.Sleep(traffic.EpochDuration) // The first shard ends the announcement.
 			}
 			second.expectUnconfirmed(refreshedEpoch, false)
 			first.stop()

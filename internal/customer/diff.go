@@ -1,6 +1,10 @@
 package customer
 
 import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -35,6 +39,25 @@ func (m *Map) ListUnmappedIDs() (ids []uint32) {
 		}
 	}
 	return ids
+}
+
+// ComputeRowDigests returns a digest of the rows of each of names that m has. It does not depend on any other customer.
+func (m *Map) ComputeRowDigests(names []string) map[string]uint64 {
+	if len(names) == 0 {
+		return nil
+	}
+	namesByID, digests := map[uint32]string{}, map[string]uint64{}
+	for _, name := range names {
+		if id, exists := m.ID(name); exists {
+			namesByID[id] = name
+		}
+	}
+	for _, row := range m.listRows() {
+		if name, isListed := namesByID[row.id]; isListed {
+			digests[name] = xxhash.Sum64(fmt.Append(nil, digests[name], row.toPrefix(), row.ports, row.protocol))
+		}
+	}
+	return digests
 }
 
 // Difference states what replacing one Map by another changes.

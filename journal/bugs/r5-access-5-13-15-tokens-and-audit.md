@@ -12,15 +12,15 @@ Test: `TestTokenThatIsRevokedDuringItsCallChangesNothing`. Cost: one lookup for 
 
 ## access-13: a former customer's token read the next customer of that name
 
-A token holds only the name, and `customers set` ignored tokens. A map that drops or adds a name with a usable token now needs confirmation, and the reason names the token even if there is another reason. Revoking the tokens was rejected, because a truncated map could then not be undone. A script that always passes `--confirm` still has the problem.
+A token holds only the name, and `customers set` ignored tokens. A map that drops or adds a name with a usable token now needs confirmation, and the reason names the token even if there is another reason. Revoking the tokens was rejected, because a truncated map could then not be undone.
 
-The reproduction always confirmed. Its adapted form first sets the map without confirmation, and revokes the token only if the refusal names it. Test: `TestMapThatDropsOrReusesTheNameOfATokenNeedsConfirmation`.
+That left the leak open after a confirmation. Now a map that drops a customer stores a digest of its rows in its tokens. A map that adds the name again revokes them in the same change, unless the customer has the same rows. So a mistaken map can still be undone, and the original reproduction passes. Test: `TestTokenOutlastsAMistakenMapAndNotTheReuseOfItsName`. Cost: one more pass over each map that adds or drops a customer.
 
 ## access-15: a backup during an outage of shard 0 was never audited
 
 `AuditBackup` tried once. The sender now retries up to 1,440 entries from memory, each with the backup's time in its description. A lost reply can give an entry twice. Test: `TestBackupDuringAnOutageOfTheFirstShardIsAuditedAfterwards`.
 
-A restart of the sender during the outage still loses the entry: `TestKnownBugRestartLosesThePendingAuditEntryOfABackup`. That needs a replicated command on the sender's shard, which was not built.
+A restart of the sender during the outage still lost the entry. The sender now stores it in a blob of its own shard, whose leader forwards it, and uses its memory only while that shard commits nothing. That needed no new command. Test: `TestPendingAuditEntryOfABackupOutlastsARestart`.
 
 ## access-10
 

@@ -34,4 +34,4 @@ An earlier start is refused while any shard is unreachable. If that lasts an hou
 With several shards, each attempt adds a change, and for about 30 s each query of the other shards calls the first. A shard that is cut off in that time marks every epoch since the announced start.
 If edges of one name have gaps on several shards in one period, the check takes the smallest gap, and can refuse a right time.
 
-`TestEarlierStartIsRefusedAfterItsAnnouncementHasExpired` covers the check of the announcement's expiry. That check precedes the proposal, so the start has the same 5 s to commit as any other change. A commit that takes longer is unmarked only on a shard that refreshes after those 5 s and is cut off before the commit. The call then fails, and says that the correction is stored. That sequence was not reproduced.
+`TestEarlierStartIsRefusedAfterItsAnnouncementHasExpired` covers the check of the announcement's expiry. That check precedes the proposal, so the start has the same 5 s to commit as any other change. A commit that takes longer is unmarked only on a shard that refreshes after those 5 s and is cut off before the commit. The call then fails, and says that the correction is stored. That sequence was later [reproduced and fixed](r5-J11-slow-commit-of-an-earlier-start.md).

@@ -11,7 +11,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// isBackupAudited backs up shard 1 while shard 0 is stopped, and reports whether the audit log has that a minute after the outage.
+// isBackupAudited backs up shard 1 while shard 0 is stopped, and reports whether the audit log has that once, a minute after the outage.
 func isBackupAudited(t *testing.T, restartsSender bool) bool {
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	createToken(t, c, api.NewToken{Name: "grafana", Role: api.RoleRead})
@@ -27,9 +27,9 @@ func isBackupAudited(t *testing.T, restartsSender bool) bool {
 	time.Sleep(time.Minute)
 	entries, err := c.Admin().ListAuditEntries(t.Context(), 10)
 	testkit.RequireNoError(t, err)
-	return slices.ContainsFunc(entries, func(entry api.AuditEntry) bool {
-		return strings.HasPrefix(entry.Actor, "certificate shard1-0") && strings.HasPrefix(entry.Description, "back up shard 1 from shard1-0 at 20")
-	})
+	return len(slices.DeleteFunc(entries, func(entry api.AuditEntry) bool {
+		return !strings.HasPrefix(entry.Actor, "certificate shard1-0") || !strings.HasPrefix(entry.Description, "back up shard 1 from shard1-0 at 20")
+	})) == 1
 }
 
 func TestBackupDuringAnOutageOfTheFirstShardIsAuditedAfterwards(t *testing.T) {
@@ -41,11 +41,11 @@ func TestBackupDuringAnOutageOfTheFirstShardIsAuditedAfterwards(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestartLosesThePendingAuditEntryOfABackup(t *testing.T) {
+func TestPendingAuditEntryOfABackupOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
-		if isBackupAudited(t, true) {
-			t.Error("the audit log has the backup: expect that here, and delete the limit from docs/access.md")
+		if !isBackupAudited(t, true) {
+			t.Error("the audit log lacks the backup, expected its entry")
 		}
 	})
 }

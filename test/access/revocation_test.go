@@ -45,7 +45,7 @@ func TestTokenThatIsRevokedDuringItsCallChangesNothing(t *testing.T) {
 	})
 }
 
-func TestMapThatDropsOrReusesTheNameOfATokenNeedsConfirmation(t *testing.T) {
+func TestTokenOutlastsAMistakenMapAndNotTheReuseOfItsName(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{})
@@ -63,10 +63,19 @@ func TestMapThatDropsOrReusesTheNameOfATokenNeedsConfirmation(t *testing.T) {
 		}
 		setMap("192.0.2.0/24,acme\n", "")
 		createToken(t, c, api.NewToken{Name: "portal", Role: api.RoleRead, Customer: "acme"})
+		expectState := func(expected api.TokenState) {
+			t.Helper()
+			if tokens, err := c.Admin().ListTokens(t.Context()); err != nil || len(tokens) != 1 || tokens[0].State != expected {
+				t.Fatalf("the tokens are %+v, %v, expected one that is %s", tokens, err, expected)
+			}
+		}
 		setMap("192.0.2.0/25,acme\n", "")
 		setMap("", `drops customer "acme", whose token "portal"`)
-		setMap("203.0.113.0/24,acme\n", `reuses the name "acme", whose traffic the earlier token "portal"`)
-		testkit.RequireNoError(t, c.Admin().RevokeToken(t.Context(), "portal"))
+		setMap("192.0.2.0/25,acme\n", "")
+		expectState(api.TokenUsable)
+		setMap("", `drops customer "acme", whose token "portal"`)
+		setMap("203.0.113.0/24,acme\n", `reuses the name "acme" with other addresses, which revokes the earlier token "portal"`)
+		expectState(api.TokenRevoked)
 		setMap("", "")
 		setMap("192.0.2.0/24,acme\n", "")
 	})

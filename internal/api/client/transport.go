@@ -177,6 +177,9 @@ func limitPhases(ctx context.Context, timeout time.Duration) (context.Context, *
 	return httptrace.WithClientTrace(ctx, trace), timer, func() { timer.Stop(); cancel(nil) }
 }
 
+// userAgent tells a coordinator that this client is not one of an earlier release, which sends Go's default.
+const userAgent = "sketchmon"
+
 func (c *Client) send(callerContext context.Context, call call, baseURL string) ([]byte, error) {
 	ctx, timer, cancel := limitPhases(callerContext, call.timeout+timeoutMargin)
 	defer cancel()
@@ -185,6 +188,7 @@ func (c *Client) send(callerContext context.Context, call call, baseURL string) 
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("User-Agent", userAgent)
 	if call.contentType != "" {
 		request.Header.Set("Content-Type", call.contentType)
 	}

@@ -173,7 +173,22 @@ func (s *server) setContract(ctx context.Context, r *http.Request, parameters ur
 	for index, watch := range proposed.Watches {
 		proposed.Watches[index].Key = query.NormalizeKey(watch.Dimension, watch.Key)
 	}
-	return s.Admin.SetContract(ctx, proposed, api.ContractOptions{IsDryRun: isDryRun, BaseDigest: parameters.Get("base_digest")})
+	options := api.ContractOptions{IsDryRun: isDryRun, BaseDigest: parameters.Get("base_digest")}
+	if options.BaseDigest != "" && strings.HasPrefix(r.UserAgent(), "Go-http-client/") {
+		if err := s.checkRetainsKeys(ctx, proposed); err != nil {
+			return api.ContractChange{}, err
+		}
+	}
+	return s.Admin.SetContract(ctx, proposed, options)
+}
+
+// checkRetainsKeys refuses an edit that may be from release 94e35a2e, if it drops the keys which that client cannot decode.
+func (s *server) checkRetainsKeys(ctx context.Context, proposed contract.Contract) error {
+	current, err := s.Backend.Contract(ctx)
+	if key := current.FindFourthVersionKey(); err == nil && key != "" && proposed.FindFourthVersionKey() == "" {
+		return errortype.NewProblem(http.StatusConflict, "the change drops %s, which this client may not know; upgrade the client, or send a User-Agent of its own", key)
+	}
+	return err
 }
 
 func (s *server) setCustomers(ctx context.Context, r *http.Request, parameters url.Values) (api.CustomerMapChange, error) {

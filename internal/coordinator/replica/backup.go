@@ -118,12 +118,20 @@ func (r *backupReader) readChunk() (*replicapb.Chunk, error) {
 // with the given name. It has the consequences of ForceGroup: every command that
 // is not in the backup is lost.
 func Restore(directory, name string, backup io.Reader, now time.Time) error {
-	return RestoreWithMetadata(directory, name, backup, now, nil)
+	return RestoreWithOptions(directory, name, backup, now, RestoreOptions{})
 }
 
-// RestoreWithMetadata is Restore that also sets the keys of metadata in that of every member.
-func RestoreWithMetadata(directory, name string, backup io.Reader, now time.Time, metadata map[string]string) error {
-	return restore(vfs.Default, directory, name, backup, now, metadata)
+// RestoreOptions are those of RestoreWithOptions.
+type RestoreOptions struct {
+	// Metadata has keys that are set in that of every member.
+	Metadata map[string]string
+	// CheckAddresses, unless nil, receives the addresses of the backup's members. Its error fails the restore.
+	CheckAddresses func([]string) error
+}
+
+// RestoreWithOptions is Restore with options.
+func RestoreWithOptions(directory, name string, backup io.Reader, now time.Time, options RestoreOptions) error {
+	return restore(vfs.Default, directory, name, backup, now, options)
 }
 
 // ReadAuthorityDigest reads the start of backup, and returns its Config.AuthorityDigest, or 0 for an earlier release.
@@ -140,7 +148,7 @@ func (r *backupReader) readFirstChunk() (*replicapb.Chunk, error) {
 	return r.readChunk()
 }
 
-func restore(fileSystem vfs.FS, path, name string, backup io.Reader, now time.Time, metadata map[string]string) error {
+func restore(fileSystem vfs.FS, path, name string, backup io.Reader, now time.Time, options RestoreOptions) error {
 	reader := backupReader{reader: backup}
 	first, err := reader.readFirstChunk()
 	if err != nil {
@@ -154,13 +162,22 @@ func restore(fileSystem vfs.FS, path, name string, backup io.Reader, now time.Ti
 		if findMember(snapshot.applied.Membership, name) == nil {
 			return fmt.Errorf("the backup's group has no member %q", name)
 		}
+		if options.CheckAddresses != nil {
+			var addresses []string
+			for _, member := range snapshot.applied.Membership.Members {
+				addresses = append(addresses, member.Address)
+			}
+			if err := options.CheckAddresses(addresses); err != nil {
+				return err
+			}
+		}
 		if err := d.ingest(d.ctx, snapshot); err != nil {
 			return err
 		}
 		for _, member := range snapshot.applied.Membership.Members {
 			merged := map[string]string{}
 			maps.Copy(merged, member.Metadata)
-			maps.Copy(merged, inheritMetadata(member, metadata))
+			maps.Copy(merged, inheritMetadata(member, options.Metadata))
 			member.Metadata = merged
 		}
 		identity := &replicapb.Identity{GroupId: first.Envelope.GetGroupId(), Generation: first.Envelope.GetGeneration(), Name: name}

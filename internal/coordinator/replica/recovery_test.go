@@ -136,7 +136,7 @@ func FuzzRestore(f *testing.F) {
 		var backup bytes.Buffer
 		testkit.RequireNoError(t, NewBackupWriter(&backup)(&replicapb.Chunk{Pairs: pairs, IsLast: true}))
 		fileSystem := vfs.NewMem()
-		restoreErr := restore(fileSystem, "/data", "a", &backup, time.Unix(1, 0), nil)
+		restoreErr := restore(fileSystem, "/data", "a", &backup, time.Unix(1, 0), RestoreOptions{})
 		if openErr := skipProbe(fileSystem, "/data", nil); (restoreErr == nil) != (openErr == nil) {
 			t.Fatalf("restore returned %v, but opening its result returned %v", restoreErr, openErr)
 		}

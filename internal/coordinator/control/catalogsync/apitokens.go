@@ -13,7 +13,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/actor"
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
-	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -55,26 +54,25 @@ func (s *Syncer) checkActorToken(ctx context.Context, current *catalog.Catalog) 
 	return nil
 }
 
-// describeAffectedToken is findConfirmationReason for the usable tokens of the names that difference drops or adds.
-// A token follows its customer's name, which a later map can give to another customer.
-func (a *Admin) describeAffectedToken(current *catalog.Catalog, difference customer.Difference) string {
-	tokenNames, now := map[string]string{}, a.clock.ReadClock()
+// rowDigests has the arguments of catalog.PrepareCustomerTokens.
+type rowDigests struct{ dropped, added map[string]uint64 }
+
+// describeAffectedToken is findConfirmationReason for the usable tokens of the names that a map drops, or adds with other rows.
+func (a *Admin) describeAffectedToken(current *catalog.Catalog, digests rowDigests) (reason string) {
+	now, isBound := a.clock.ReadClock(), current.FeatureVersion() >= catalog.FifthFeatureVersion
 	for _, token := range current.ListAPITokens() {
-		if token.IsUsable(now) {
-			tokenNames[token.Customer] = token.Name
+		_, isDropped := digests.dropped[token.Customer]
+		switch digest, isAdded := digests.added[token.Customer]; {
+		case !token.IsUsable(now):
+		case isAdded && !isBound:
+			return fmt.Sprintf("reuses the name %q, whose traffic the earlier token %q would read unless it is revoked", token.Customer, token.Name)
+		case isAdded && digest != token.DroppedDigest:
+			return fmt.Sprintf("reuses the name %q with other addresses, which revokes the earlier token %q", token.Customer, token.Name)
+		case isDropped:
+			reason = fmt.Sprintf("drops customer %q, whose token %q stays usable until it is revoked", token.Customer, token.Name)
 		}
 	}
-	for _, name := range difference.AddedNames {
-		if tokenNames[name] != "" {
-			return fmt.Sprintf("reuses the name %q, whose traffic the earlier token %q would read unless it is revoked", name, tokenNames[name])
-		}
-	}
-	for _, name := range difference.DroppedNames {
-		if tokenNames[name] != "" {
-			return fmt.Sprintf("drops customer %q, whose token %q stays usable until it is revoked", name, tokenNames[name])
-		}
-	}
-	return ""
+	return reason
 }
 
 func (a *Admin) validateToken(token api.NewToken) error {

@@ -3,7 +3,9 @@ package catalogsync
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -21,6 +23,8 @@ const (
 	// backupAuditTimeout is short, since a shard must be backed up also while the first one is down.
 	backupAuditTimeout    = 2 * time.Second
 	backupAuditRetryDelay = 10 * time.Second
+	// auditBlobName is the blob of each shard that holds the entries of its backups which the first shard lacks, as JSON.
+	auditBlobName = "audit"
 	// maxUnauditedBackupCount is a day of backups at the shortest interval.
 	maxUnauditedBackupCount = 24 * 60
 )
@@ -40,7 +44,7 @@ func (s *Syncer) newAuditEntry(ctx context.Context, description string) *catalog
 }
 
 // AuditBackup records that actorName begins a backup of this member's shard. If the audit log cannot take that
-// now, this member logs it, and retries while it runs.
+// now, the shard stores the entry and forwards it later.
 func (s *Syncer) AuditBackup(ctx context.Context, actorName string) {
 	entry := s.newAuditEntry(actor.WithName(ctx, actorName), fmt.Sprintf("back up shard %d from %s", s.shard, s.name))
 	err := cmp.Or(s.activity.CheckActive(), s.features.CheckClusterFeatures(catalog.FourthFeatureVersion))
@@ -54,6 +58,9 @@ func (s *Syncer) AuditBackup(ctx context.Context, actorName string) {
 	// A copy refuses the backup, and a cluster before the fourth feature version has no audit log.
 	if !s.replica.IsCopy() && s.store.State().Catalog.FeatureVersion() >= catalog.FourthFeatureVersion {
 		entry.Description += " at " + entry.Time.Format(time.RFC3339)
+		if s.addPendingAuditEntry(ctx, *entry) == nil {
+			return
+		}
 		select {
 		case s.unauditedBackups <- *entry:
 		default:
@@ -68,20 +75,49 @@ func (s *Syncer) sendAuditEntry(ctx context.Context, entry catalog.AuditEntry) e
 	return err
 }
 
-// retryBackupAudits commits unauditedBackups in their order, until ctx ends. After a lost reply, an entry is committed twice.
+// retryBackupAudits stores unauditedBackups in their order, until ctx ends.
 func (s *Syncer) retryBackupAudits(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case entry := <-s.unauditedBackups:
-			for s.sendAuditEntry(ctx, entry) != nil {
+			for s.addPendingAuditEntry(ctx, entry) != nil {
 				if !wait.Sleep(ctx, backupAuditRetryDelay) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// addPendingAuditEntry deletes the oldest entries beyond maxUnauditedBackupCount.
+func (s *Syncer) addPendingAuditEntry(ctx context.Context, entry catalog.AuditEntry) error {
+	ctx, cancel := context.WithTimeout(ctx, backupAuditTimeout)
+	defer cancel()
+	return editBlobList(ctx, s, auditBlobName, func(pending []catalog.AuditEntry) ([]catalog.AuditEntry, bool) {
+		return append(pending[max(0, len(pending)+1-maxUnauditedBackupCount):], entry), !slices.Contains(pending, entry)
+	})
+}
+
+// forwardAuditEntries makes the leader send the pending entries to the first shard. After a lost reply, an entry is committed twice.
+func (s *Syncer) forwardAuditEntries(ctx context.Context) error {
+	if !s.replica.IsLeader() || s.replica.IsCopy() {
+		return nil
+	}
+	entries, _, err := readBlobList[catalog.AuditEntry](s.store, auditBlobName)
+	sentCount := 0
+	for err == nil && sentCount < len(entries) {
+		if err = s.sendAuditEntry(ctx, entries[sentCount]); err == nil {
+			sentCount++
+		}
+	}
+	if sentCount == 0 {
+		return err
+	}
+	return errors.Join(err, editBlobList(ctx, s, auditBlobName, func(pending []catalog.AuditEntry) ([]catalog.AuditEntry, bool) {
+		return slices.DeleteFunc(pending, func(entry catalog.AuditEntry) bool { return slices.Contains(entries[:sentCount], entry) }), true
+	}))
 }
 
 // CommitAuditEntry implements peerpb.CoordinatorServer.

@@ -90,13 +90,14 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	}
 	difference := customer.Compare(previous, next)
 	reply := describeDifference(difference, next)
+	digests := rowDigests{previous.ComputeRowDigests(difference.DroppedNames), next.ComputeRowDigests(difference.AddedNames)}
 	if request.IsDryRun || !request.IsConfirmed {
 		reply.ConfirmationReason, err = a.findConfirmationReason(ctx, current, reply, previous)
 		if err == nil && reply.ConfirmationReason == "" && next.Digest() != current.NewestSchema().Customers.Digest {
 			reply.ConfirmationReason = a.describeSilentOwners(ctx, current)
 		}
 		// One confirmation covers every reason, so another reason must not hide this one.
-		if reason := a.describeAffectedToken(current, difference); reason != "" && reply.ConfirmationReason != "" {
+		if reason := a.describeAffectedToken(current, digests); reason != "" && reply.ConfirmationReason != "" {
 			reply.ConfirmationReason += ", and " + reason
 		} else if reason != "" {
 			reply.ConfirmationReason = reason
@@ -109,7 +110,7 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 		return api.CustomerMapChange{}, fmt.Errorf("%w: the map %s; check it with a dry run, and confirm it if that is intended", errortype.ErrConflict, reply.ConfirmationReason)
 	}
 	if next.Digest() != current.NewestSchema().Customers.Digest || request.FirstEpoch != nil {
-		if current, err = a.commitCustomerMap(ctx, request, previous, next); err != nil {
+		if current, err = a.commitCustomerMap(ctx, request, previous, next, digests); err != nil {
 			return api.CustomerMapChange{}, err
 		}
 	}
@@ -119,7 +120,7 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 
 // commitCustomerMap stores next, while other changes proceed, and then makes a schema name it.
 // Only a change of schema deletes a stored map, and such a change makes this one a conflict.
-func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.CustomersRequest, previous, next *customer.Map) (*catalog.Catalog, error) {
+func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.CustomersRequest, previous, next *customer.Map, digests rowDigests) (*catalog.Catalog, error) {
 	described := describeMap(next).Compact()
 	losingIDs, gainingIDs := customer.CompareOwners(previous, next)
 	described.Reassignments = []catalog.Reassignment{catalog.NewReassignment(previous.Digest(), losingIDs, gainingIDs)}
@@ -127,12 +128,17 @@ func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.Customers
 	if err := a.syncer.proposeCustomerMap(ctx, described.Digest, encoded); err != nil {
 		return nil, err
 	}
-	return a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+	return a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (change catalog.Change, err error) {
 		if request.FirstEpoch != nil {
-			return current.PrepareBackdatedMap(described, traffic.Epoch(*request.FirstEpoch))
+			change, err = current.PrepareBackdatedMap(described, traffic.Epoch(*request.FirstEpoch))
+		} else {
+			readyTime := a.clock.ReadClock().Add(estimateDistributionTime(current, len(customer.SelectEdgePart(encoded))))
+			change = current.PrepareCustomerMap(described, traffic.EpochAt(readyTime)+1)
 		}
-		readyTime := a.clock.ReadClock().Add(estimateDistributionTime(current, len(customer.SelectEdgePart(encoded))))
-		return current.PrepareCustomerMap(described, traffic.EpochAt(readyTime)+1), nil
+		if change.Schema != nil {
+			change.APITokens = current.PrepareCustomerTokens(digests.dropped, digests.added, a.clock.ReadClock())
+		}
+		return change, err
 	})
 }
 

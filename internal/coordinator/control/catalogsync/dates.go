@@ -81,13 +81,13 @@ func (a *Admin) CommitDates(ctx context.Context, request peercall.Change[api.Dat
 			return nil, err
 		}
 	}
-	lastChangeEpoch, err := a.syncer.announceArrivals(ctx, current, change.Arrivals)
+	announced, err := a.syncer.announceArrivals(ctx, current, change.Arrivals)
 	timeText := statedTime.UTC().Format(time.RFC3339Nano) // A repeated age would give a later time.
 	if err != nil {
 		return nil, fmt.Errorf("the correction is refused; repeat the call with the time %s, because %w", timeText, err)
 	}
-	corrected, err := a.syncer.commitFenced(ctx, request.BaseVersion, func(*catalog.Catalog) (catalog.Change, error) {
-		if a.syncer.readCurrentEpoch() >= lastChangeEpoch {
+	corrected, err := a.syncer.commitFenced(ctx, request.BaseVersion, func(newest *catalog.Catalog) (catalog.Change, error) {
+		if announced != nil && (a.syncer.readCurrentEpoch() >= announced.LastChangeEpoch || newest.Announcement().OpeningVersion != announced.OpeningVersion) {
 			return change, fmt.Errorf("%w: the announcement of the earlier start has expired; repeat the call with the time %s", query.ErrUnavailable, timeText)
 		}
 		return change, nil

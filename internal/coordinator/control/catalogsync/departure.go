@@ -2,7 +2,6 @@ package catalogsync
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 
@@ -10,21 +9,16 @@ import (
 
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
-	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 )
 
 // departuresBlobName is the blob of each shard that holds its edges' departures, as JSON. A host
 // cannot wait for the first shard, so its own shard stores the departure and forwards it.
 const departuresBlobName = "departures"
 
-// readPendingDepartures returns the stored departures that this shard's catalog lacks.
-func (s *Syncer) readPendingDepartures() (pending []catalog.Departure, blobVersion uint64, err error) {
-	blob, err := s.store.ReadBlob(departuresBlobName)
-	if err == nil && len(blob.Data) > 0 {
-		err = json.Unmarshal(blob.Data, &pending)
-	}
-	// The database can be ahead of the state, which may so lack an edge whose departure is stored.
-	return slices.DeleteFunc(pending, s.store.State().Catalog.HasDeparture), blob.Version, err
+// selectPendingDepartures deletes those of stored that this shard's catalog has. The database
+// can be ahead of the state, which may so lack an edge whose departure is stored.
+func (s *Syncer) selectPendingDepartures(stored []catalog.Departure) []catalog.Departure {
+	return slices.DeleteFunc(stored, s.store.State().Catalog.HasDeparture)
 }
 
 // StoreDeparture implements ingest.Roster. The first shard has no other to wait for, so it also commits the
@@ -40,23 +34,10 @@ func (s *Syncer) StoreDeparture(ctx context.Context, departure catalog.Departure
 func (s *Syncer) addPendingDeparture(ctx context.Context, departure catalog.Departure) error {
 	s.departureMutex.Lock()
 	defer s.departureMutex.Unlock()
-	for {
-		pending, version, err := s.readPendingDepartures()
-		if err != nil || slices.ContainsFunc(pending, func(stored catalog.Departure) bool { return stored.Edge == departure.Edge }) {
-			return err
-		}
-		data, err := json.Marshal(append(pending, departure))
-		if err != nil {
-			return err
-		}
-		command, err := store.EncodeBlob(store.Blob{Name: departuresBlobName, Version: version + 1, Data: data})
-		if err != nil {
-			return err
-		}
-		if err := s.log.ProposeCommand(ctx, command); !errors.Is(err, store.ErrBlobVersion) {
-			return err
-		}
-	}
+	return editBlobList(ctx, s, departuresBlobName, func(stored []catalog.Departure) ([]catalog.Departure, bool) {
+		pending := s.selectPendingDepartures(stored)
+		return append(pending, departure), !slices.ContainsFunc(pending, func(other catalog.Departure) bool { return other.Edge == departure.Edge })
+	})
 }
 
 // ForwardRosterChanges makes the leader send the pending departures, joins and delayed ends to the first shard, until ctx ends.
@@ -74,8 +55,8 @@ func (s *Syncer) ForwardRosterChanges(ctx context.Context) {
 }
 
 func (s *Syncer) forwardDepartures(ctx context.Context) error {
-	pending, _, err := s.readPendingDepartures()
-	if err != nil || len(pending) == 0 {
+	pending, _, err := readBlobList[catalog.Departure](s.store, departuresBlobName)
+	if pending = s.selectPendingDepartures(pending); err != nil || len(pending) == 0 {
 		return err
 	}
 	_, err = peercall.CommitDepartures.Call(ctx, s.peers.CallShard(catalog.FirstShard), pending)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -35,7 +34,7 @@ func (s *Syncer) RefreshCatalog(ctx context.Context, state *store.State, epoch t
 		refreshedEpoch = 0
 	}
 	isCurrent = epoch <= refreshedEpoch && (refreshedEpoch == datedEpoch || !s.mayBackdateEnrollment(state.Catalog, epoch, refreshedEpoch))
-	if announced := state.Catalog.Announcement(); announced.FirstEpoch <= epoch && refreshedEpoch < announced.LastChangeEpoch {
+	if announced := state.Catalog.Announcement(); announced.FirstEpoch <= epoch && (refreshedEpoch < announced.LastChangeEpoch || announced.OpeningVersion != 0) {
 		isCurrent = false
 	}
 	if !isCurrent {
@@ -54,8 +53,9 @@ func (s *Syncer) RefreshCatalog(ctx context.Context, state *store.State, epoch t
 }
 
 // announceArrivals returns once every shard asks the first before it answers for an epoch to which one of arrivals dates
-// an edge back. The change that has them must apply from lastChangeEpoch at the latest.
-func (s *Syncer) announceArrivals(ctx context.Context, current *catalog.Catalog, arrivals []catalog.Arrival) (lastChangeEpoch traffic.Epoch, err error) {
+// an edge back. The change that has them must be prepared before the result's LastChangeEpoch, and under its OpeningVersion.
+// The result is nil if arrivals need no announcement.
+func (s *Syncer) announceArrivals(ctx context.Context, current *catalog.Catalog, arrivals []catalog.Arrival) (_ *catalog.Announcement, err error) {
 	var change catalog.Change
 	for _, arrival := range arrivals {
 		if first, _ := current.FindEnrollment(arrival.Edge); arrival.FirstEpoch < first {
@@ -63,15 +63,27 @@ func (s *Syncer) announceArrivals(ctx context.Context, current *catalog.Catalog,
 		}
 	}
 	if change.IsEmpty() || len(current.ShardNumbers()) < 2 {
-		return math.MaxInt64, nil
+		return nil, nil
 	}
 	if current, err = s.commitChange(ctx, anyVersion, func(*catalog.Catalog) (catalog.Change, error) { return change, nil }); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if err := s.waitForSyncs(ctx, current.Version(), current.ShardNumbers()); err != nil {
-		return 0, errortype.Errorf(errortype.ErrShardUnconfirmed, "an earlier start needs every shard, and %w", err)
+		return nil, errortype.Errorf(errortype.ErrShardUnconfirmed, "an earlier start needs every shard, and %w", err)
 	}
-	return current.Announcement().LastChangeEpoch, nil
+	return new(current.Announcement()), nil
+}
+
+// endAnnouncement lets the other shards answer for the announced epochs without a call again.
+func (s *Syncer) endAnnouncement(ctx context.Context) error {
+	prepare := func(current *catalog.Catalog) (catalog.Change, error) {
+		return current.PrepareAnnouncementEnd(s.readCurrentEpoch()), nil
+	}
+	if change, _ := prepare(s.store.State().Catalog); !change.EndsAnnouncement {
+		return nil
+	}
+	_, err := s.commitChange(ctx, anyVersion, prepare)
+	return err
 }
 
 // reachNewestCatalog returns once this replica has the first shard's version.

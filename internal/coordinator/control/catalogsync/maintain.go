@@ -21,6 +21,9 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 	tasks.Go(func() { s.resolveFences(ctx) })
 	tasks.Go(func() { s.retryBackupAudits(ctx) })
 	tasks.Go(func() {
+		s.tasks.RepeatOnChange(ctx, "forward audit entries", syncInterval, syncTimeout, s.forwardAuditEntries)
+	})
+	tasks.Go(func() {
 		s.tasks.RepeatOnChange(ctx, "forward amendments", syncInterval, syncTimeout, s.forwardAmendments)
 	})
 	s.tasks.RepeatOnChange(ctx, "maintain the catalog", syncInterval, syncTimeout, func(ctx context.Context) error {
@@ -40,7 +43,7 @@ func (s *Syncer) MaintainCatalog(ctx context.Context) {
 		}
 		err = errors.Join(err, s.raiseFeatureVersions(ctx))
 		if s.shard == catalog.FirstShard {
-			err = errors.Join(err, s.correctDates(ctx), s.resumeMoves(ctx))
+			err = errors.Join(err, s.correctDates(ctx), s.resumeMoves(ctx), s.endAnnouncement(ctx))
 		}
 		own := s.membership.DescribeOwnShard()
 		if current := s.store.State().Catalog; !current.IsRegistered(own) {

@@ -66,7 +66,7 @@ type Syncer struct {
 	oneSidedEnds []catalog.DelayedEnds
 	// slowSyncs is unbuffered, and runSlowSyncs receives from it.
 	slowSyncs chan slowSync
-	// unauditedBackups holds the entries that retryBackupAudits has yet to commit.
+	// unauditedBackups holds the entries that this shard could not store at once.
 	unauditedBackups chan catalog.AuditEntry
 }
 
