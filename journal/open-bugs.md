@@ -8,8 +8,6 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | --- | --- | --- | --- |
 | leads-3, the rest | An edge that has never had a customer map loses its counts by customer if its program names the customers, or if the map changes before it gets one. | `TestKnownBugEdgeWithoutAnyMapLosesItsNamedCustomers` | [The other epochs are now counted again](recounts.md). A sample has no room for a name, and coordinators send no earlier map. |
 | K7, the rest | A shard that gets a new customer map late has only bounds for the customers that it changed. So has a busy edge late in an outage. | Scenario `late-map-costs-only-the-changed-customers`; `TestRowsOfAnUnchangedCustomerOutlastALateMap` | [A cut-off edge now counts again](recounts.md). A cut-off shard has acknowledged the summaries. |
-| K4 | After a restore, a host whose join token is no longer usable cannot deliver its counts. | `TestKnownBugHostStaysMissingAfterItsRepeatedJoinIsRefused` | One fix was reverted. [A receipt is designed](bugs/r5-K4-J9-access-10-join-receipts.md), and not built. |
-| J9 | After a restore that loses two recoveries, a host that is down during the confirmation loses its earlier counts. | Scenario `known-bug-host-with-an-id-above-the-reservation-loses-its-spool` | As K4. |
 | K5, J21 | Edges do not find a cluster of one shard that is recovered at new addresses, and drop their counts after a day. | Scenario `limit-edges-lose-the-only-shard-at-new-addresses` | [Other shards tell the edges](bugs/edges-lose-a-shard-at-new-addresses.md), but a lone shard has none. |
 | K11 | An edge that is lost for good lacks the sample rows of its last 80 seconds. | Scenario `limit-lost-edge-lacks-its-last-rows` | Only that edge has the unsent rows. |
 | J8 | A restore can lose the last sample rows of a host that has left. | Scenario `limit-restore-loses-hinted-rows` | No fix was tried: no other copy exists. |
@@ -19,7 +17,6 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | D39, the rest | A shard that learns late of an edge's change of region loses both regions' history for that period. | `TestLateMoveLeavesOutBothRegionsAndNotTheFleet` | No fix was tried. A stored table cannot be divided. |
 | D38, the rest | One coordinator's small `history_bytes` coarsens new history on its whole shard. | `TestBudgetOfOneMemberEvictsNothing` | [It no longer deletes any](bugs/r5-D38-one-member-evicts-history.md). The coarsening keeps that member alive. |
 | K43, the rest | A shard that lacks the CPU or the disk for history for over a day loses the counts that waited. | `TestBacklogIsDeferredOnlyBeyondTheSpareBytes` shows the deferral. None shows the loss. | [The deferral](bugs/r5-leads-8-full-disk.md) replaced a full disk and an exit. |
-| D51 | `contract set` of version 0.4 drops the contract's newer keys. | None | No fix was tried. |
 
 ## Wrong answers
 
@@ -34,9 +31,8 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | operator-2, the rest | After a restore, an edge that is down has the labels of the backup. | `TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown` | [Running edges now declare them again](bugs/r5-operator-2-record-8-labels-after-a-restore.md). |
 | D5 | A recovery with too low a `--shards` gives complete answers without the omitted shard. | Scenario `shard-left-out-by-a-false-count-becomes-a-copy` | No fix was tried. Edges could report the shards that they know. |
 | D15 | A container without `--runtime-directory` can forget its failed first starts, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | No fix was tried. |
-| J11 | A very slow `fleet update --since` can leave a cut-off shard's answers complete without the edge. | None | Found [by reading](bugs/testledger-2-6-corrections-of-dates.md). No fix was tried. |
 | J1, the rest | A damaged data directory can deliver its counts to another cluster. | `TestKnownBugSpoolWithoutOwnerAndConfigurationCountsInAnotherCluster` | [Fixed while either file remains](bugs/r5-core-9-spool-without-an-owner.md). |
-| K58 | `restore` accepts another cluster's backup of version 0.3. | `TestRestoreOfABackupThatNamesNoClusterNeedsTheRetention` | The file lacks that information. |
+| K58, the rest | `restore` accepts the backup of version 0.3 of another cluster that had the same addresses. | `TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress` | [It now compares the addresses](bugs/r5-D51-K58-earlier-clients-and-backups.md). The file has nothing else that a stopped coordinator knows. |
 | K53 | If most clocks of a shard were ahead, counts stay in future epochs, and changes wait for those. | Scenarios `future-summary-stays-on-its-shard` and `limit-future-summary-postpones-a-removal` | [They no longer block a move](bugs/future-summary-blocks-moves.md). Withdrawing them could delete acknowledged data. |
 
 ## Wrong or missed alerts
@@ -74,15 +70,12 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 
 | ID | Bug | Test | What was tried |
 | --- | --- | --- | --- |
-| access-10, J24 | After a restore, a removed edge can enroll with an expired join token. | `TestKnownBugFormerEdgePassesAnExpiryWithoutALostJoin` | No fix was tried. It needs the receipt of K4. |
-| D12 | A restore can undo the revocation of a token or a credential. | `TestKnownBugRepeatedJoinEnrollsARotatedToken` | [No fix was tried](bugs/testrejoin-7-repeated-join-revives-rotated-token.md). |
+| D12 | A restore can undo the revocation of a token or a credential. | `TestKnownBugRepeatedJoinEnrollsARotatedToken` | [A receipt cannot tell the two holders apart](bugs/r5-K4-J9-access-10-join-receipts.md). |
 | D17, J25 | Backups are not encrypted, and hold secrets. | `TestKnownBugBackupHasThePasswordOfAnAlertmanager` | No fix was tried. |
-| access-13, the rest | A customer's token reads the next customer of the same name, once an operator confirms that map. | `TestMapThatDropsOrReusesTheNameOfATokenNeedsConfirmation` shows that the map is accepted. None shows the read. | [It now needs the confirmation](bugs/r5-access-5-13-15-tokens-and-audit.md). Revoking would make a mistaken map irreversible. |
 | D19, the rest | The bounds that a customer's token reads reveal the fleet's load. | None | [Other customers' traffic under a late map is now left out](bugs/r5-tstate-3-token-reads-other-traffic.md). No fix was tried for the rest. |
 | D11, access-12 | A shard that is cut off from shard 0 accepts revoked tokens and credentials until it returns. | `TestLimitCutOffShardAcceptsARevokedCredential` | [It cannot tell a revocation from none](bugs/testledger-4-5-cut-off-shard-catalog.md). A lease would end reads in every outage of shard 0. |
 |  | An error about a YAML file quotes a secret that is written as a key. | None | It cannot be told from a misspelled key. |
 | K56 | On macOS or NFS, a killed command can leave a hidden file with data or tokens. | None | Fixed only for local disks on Linux. |
-| access-15, the rest | A backup can be absent from the audit log. | `TestKnownBugRestartLosesThePendingAuditEntryOfABackup` | [Fixed without a restart](bugs/r5-access-5-13-15-tokens-and-audit.md). The rest needs a replicated command. |
 
 ## Limits that are not listed
 
