@@ -175,9 +175,11 @@ func (run *ModelRun) Check(t *testing.T, startEdge func() ModelEdge) {
 	for index, actual := range totals {
 		epoch := ModelEpoch + traffic.Epoch(index)
 		isAmended := edge.Amendments.Spans.CountEpochs(traffic.EpochSpan{First: epoch, End: epoch + 1}) > 0
-		hasBounds := actual.Missing == "" && !actual.IsTemplateUnconfirmed && !isAmended
+		hasLowerBound := actual.Missing == "" && !actual.IsTemplateUnconfirmed && !isAmended
+		hasBounds := hasLowerBound && !actual.IsLossUnbounded
 		isHealthy := run.Fault == FaultNone || run.Fault == FaultReordering || index >= ModelEpochCount-modelMarginEpochs/2 || index < modelMarginEpochs-2
-		if expected := trueCounts[epoch]; hasBounds && (actual.PacketCount > expected+actual.ExcessPackets || actual.PacketCount+actual.LostPackets+run.AllowedPackets < expected) {
+		if expected := trueCounts[epoch]; hasLowerBound && actual.PacketCount > expected+actual.ExcessPackets ||
+			hasBounds && actual.PacketCount+actual.LostPackets+run.AllowedPackets < expected {
 			t.Errorf("epoch %d has %d packets, an excess of %d and a loss of %d; expected bounds that hold %d", index, actual.PacketCount, actual.ExcessPackets, actual.LostPackets, expected)
 		} else if isHealthy && index >= modelMarginEpochs/2 && (!hasBounds || actual.IsDegraded()) {
 			t.Errorf("epoch %d is %s (amended: %t), expected it to be complete: %v", index, cmp.Or(actual.Missing, "degraded"), isAmended, causes[index])

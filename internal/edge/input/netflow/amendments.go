@@ -33,33 +33,30 @@ func (m *messageReader) amendSince(confirmedTime time.Time) {
 // amendOutage amends the earlier epochs since lastArrival, after which the domain of m may have lost any number of records.
 func (m *messageReader) amendOutage(lastArrival time.Time) {
 	if m.isCounted(m.exporter) && m.domain.mayHaveTraffic() {
-		m.amendments.AmendSince(lastArrival, m.findMaxUnprovedSilence(m.exporter, m.domain), m.recorder.Settings().Epoch)
+		m.amendments.AmendSince(lastArrival, m.findSilenceTimeout(m.exporter), m.recorder.Settings().Epoch)
 	}
+}
+
+// findSilenceStart returns the start of s, a silence of d, in so far as the time since then is unconfirmed. It is zero if none is.
+func (d *domain) findSilenceStart(s telemetry.Silence) time.Time {
+	if d.activity.LastSeen.IsZero() {
+		return d.checkpoint.Time
+	}
+	return s.Start
+}
+
+// isDead reports whether s, a silence of d, is too long at the end of epoch for d to be idle.
+func (r *Receiver) isDead(e *exporter, d *domain, s telemetry.Silence, epoch traffic.Epoch) bool {
+	duration := epoch.End().Sub(d.findSilenceStart(s))
+	return duration > r.findSilenceTimeout(e) && d.Heartbeat.IsOverdue(duration)
 }
 
 // amendSilence amends the epochs before epoch in which d, which has stopped, passed for idle. s is its silence.
 func (r *Receiver) amendSilence(e *exporter, d *domain, s telemetry.Silence, epoch traffic.Epoch) {
-	if d.activity.LastSeen.IsZero() {
-		s.Start = d.checkpoint.Time
+	if start := d.findSilenceStart(s); d.mayHaveTraffic() && start != d.amendedSilence {
+		d.amendedSilence = start
+		r.amendments.AmendSince(start, r.findSilenceTimeout(e), epoch)
 	}
-	runStart := s.Start
-	if d.IsExpected {
-		runStart = findLater(s.Start, e.activity.FirstSeen) // After a restart of the edge, it passes for idle again.
-	}
-	if d.mayHaveTraffic() && runStart != d.amendedSilence {
-		d.amendedSilence = runStart
-		r.amendments.AmendSince(s.Start, r.findMaxUnprovedSilence(e, d), epoch)
-		r.amendments.AmendSince(runStart, r.findMaxUnprovedSilence(e, d), epoch)
-	}
-}
-
-// findMaxUnprovedSilence returns the longest silence of d whose epochs can be neither missing nor bounded by MaxPacketRate.
-// Beside another domain, an expected one has its earlier load until it is dead. See checkDomains.
-func (r *Receiver) findMaxUnprovedSilence(e *exporter, d *domain) time.Duration {
-	if len(e.domains) == 1 || !d.IsExpected || e.config.MaxPacketRate > 0 {
-		return r.findSilenceTimeout(e)
-	}
-	return max(r.findSilenceTimeout(e), telemetry.MaxEvidenceDelay, telemetry.GapFactor*d.Heartbeat.Interval)
 }
 
 // mayHaveTraffic reports whether the lost datagrams of d may have had records with counters.
@@ -76,7 +73,7 @@ func (d *domain) mayHaveTraffic() bool {
 func (r *Receiver) amendGaps(e *exporter, unfinished traffic.Epoch) {
 	for _, d := range e.domains {
 		if c := d.sequence.chosen(); r.isCounted(e) && d.mayHaveTraffic() {
-			c.gaps.Amend(r.amendments, r.findMaxUnprovedSilence(e, d), unfinished)
+			c.gaps.Amend(r.amendments, r.findSilenceTimeout(e), unfinished)
 		}
 	}
 }

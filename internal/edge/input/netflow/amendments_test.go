@@ -176,7 +176,7 @@ func TestReturnAfterTheBoundaryHidesNoOutage(t *testing.T) {
 	for b.now = firstEpoch.Start(); b.now.Before(firstEpoch.Start().Add(5 * time.Second)); b.now = b.now.Add(100 * time.Millisecond) {
 		b.send(cards.buildDatagram(1))
 	}
-	b.assertEpoch("degraded by silent_exporter", 5000)
+	b.assertEpoch("unbounded by silent_exporter", 5000)
 	next := startBench(t, b.receiver.config, firstEpoch+2)
 	next.receiver, next.now = b.receiver, (firstEpoch + 2).Start()
 	next.send(lineCards{}.buildDatagram(1))

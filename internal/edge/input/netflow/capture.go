@@ -58,7 +58,7 @@ func (r *Receiver) FinishCapture(recorder *meter.Recorder) (meter.Measurement, C
 	for _, e := range r.exporters {
 		for _, d := range e.domains {
 			if len(d.sequence.chosen().gaps) > 0 {
-				_ = state.markUnbounded(causeSequenceGap, e.address, errors.New("the capture lacks some of its datagrams"))
+				_ = state.markUnbounded(causeSequenceGap, streamID{e.address, d}, errors.New("the capture lacks some of its datagrams"))
 			}
 		}
 	}

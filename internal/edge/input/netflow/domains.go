@@ -45,8 +45,8 @@ func (m *messageReader) observeDomain(recordCount uint32, isConsecutive bool) {
 	m.domain.activity.Observe(m.now, int(recordCount), m.statedPackets, isConsecutive)
 }
 
-// checkDomains adds the loss of each domain of e that has stopped or has started too late. While that may only be idle,
-// its earlier load stands for the loss. Once it is dead, only MaxPacketRate bounds it.
+// checkDomains adds the loss of each domain of e that has stopped or has started too late. Its earlier load
+// estimates that loss, and only MaxPacketRate bounds it.
 func (r *Receiver) checkDomains(e *exporter, state *epochState, epoch traffic.Epoch, now time.Time, rate uint32) {
 	var stopped *domainID
 	var longestSilence time.Duration
@@ -66,18 +66,15 @@ func (r *Receiver) checkDomains(e *exporter, state *epochState, epoch traffic.Ep
 			duration = min(duration, epoch.End().Sub(s.Start))
 		}
 		longestSilence = max(longestSilence, duration)
-		silenceStart := findLater(s.Start, e.activity.FirstSeen)
-		isDead := s.Start.Before(epoch.Start()) && d.Heartbeat.IsOverdue(epoch.End().Sub(silenceStart), telemetry.MaxEvidenceDelay)
-		if e.isReplaced(d, s.Start) {
+		isReplaced := e.isReplaced(d, s.Start)
+		if isReplaced || r.isDead(e, d, s, epoch) {
 			r.amendSilence(e, d, s, epoch)
-			d.IsExpected, r.isStateChanged, isDead = false, true, false
 		}
-		switch {
-		case e.config.MaxPacketRate > 0:
-		case isDead:
-			state.isUnbounded[causeSilentExporter] = true
-			r.amendSilence(e, d, s, epoch)
-		default:
+		if isReplaced {
+			d.IsExpected, r.isStateChanged = false, true
+		}
+		if e.config.MaxPacketRate == 0 {
+			state.hasSilence = true
 			state.addSamples(max(max(s.PacketRate, d.PacketRate)*(duration+e.config.MaxDelay).Seconds(), 1), max(rate, 1))
 		}
 		if stopped == nil || id.Number < stopped.Number {

@@ -1,9 +1,8 @@
 package netflow
 
 import (
-	"cmp"
 	"math"
-	"slices"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -76,30 +75,48 @@ func TestNewDomainsReplaceThoseThatAllStoppedBefore(t *testing.T) {
 	cards.sendEpoch(b, 1, 2)
 	b.assertEpoch("complete", 200)
 	cards.sendEpoch(b, 3, 4)
-	b.assertEpoch("degraded by silent_exporter", 200)
+	b.assertEpoch("unbounded by silent_exporter", 200)
 	cards.sendEpoch(b, 3, 4)
 	b.assertEpoch("complete", 200)
 	// Domain 3 has outlived domain 4, so domain 5 may be another line card.
 	for range 2 {
 		cards.sendEpoch(b, 3, 5)
-		b.assertEpoch("silent_exporter", 0)
+		b.assertEpoch("unbounded by silent_exporter", 200)
 	}
 }
 
-func TestDeadDomainIsMissingOnceItsTemplatesAreOverdue(t *testing.T) {
-	b, cards := newBench(t, packets), lineCards{}
-	for epoch := range 7 {
-		start := b.recorder.Settings().Epoch.Start()
-		for b.now = start; b.now.Before(start.Add(10 * time.Second)); b.now = b.now.Add(100 * time.Millisecond) {
-			if b.send(cards.buildDatagram(1)); epoch < 4 && b.now.Equal(start) {
-				b.send(cards.buildDatagram(2))
-			} else if cards[2]++; epoch < 4 {
-				b.send(inputtest.FlowHeader{Version: 9, Domain: 2, Sequence: cards[2]}.BuildDatagram(inputtest.BuildDataSet(256, newFlow(443, 1))))
+// The second exporter sends as the first in epoch 0, and then has a fault that no bound limits.
+func TestUnboundedLossKeepsTheCountsOfTheOtherExporters(t *testing.T) {
+	for name, test := range map[string]struct {
+		buildDatagram func(lineCards) []byte
+		expectedState string
+		// packetCount is what counts of the second exporter.
+		packetCount uint64
+	}{
+		"silence": {func(lineCards) []byte { return nil }, "unbounded by silent_exporter", 0},
+		"gap":     {func(c lineCards) []byte { c[1]++; return c.buildDatagram(1) }, "unbounded by sequence_gap", 100},
+		"template": {func(c lineCards) []byte {
+			c[1]++
+			return inputtest.FlowHeader{Version: 9, Domain: 1, Sequence: c[1]}.BuildDatagram(inputtest.BuildDataSet(300, newFlow(443, 1)))
+		}, "unbounded by no_template", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, first, second := newBench(t, flows), lineCards{}, lineCards{}
+			sendEpoch := func(buildDatagram func(lineCards) []byte) {
+				epoch := b.recorder.Settings().Epoch
+				for b.now = epoch.Start(); b.now.Before(epoch.End()); b.now = b.now.Add(100 * time.Millisecond) {
+					b.send(first.buildDatagram(1))
+					_ = b.receiver.Record(&b.recorder, buildDatagram(second), netip.MustParseAddr("192.0.2.2"), b.now) // Finish reports it.
+				}
 			}
-		}
-		b.assertEpoch(cmp.Or(map[int]string{4: "degraded by silent_exporter", 5: "silent_exporter", 6: "silent_exporter"}[epoch], "complete"), uint64(10_000*(2-epoch/4)))
+			sendEpoch(func(c lineCards) []byte { return c.buildDatagram(1) })
+			b.assertEpoch("complete", 200)
+			for range 20 {
+				sendEpoch(test.buildDatagram)
+				b.assertEpoch(test.expectedState, 100+test.packetCount)
+			}
+		})
 	}
-	b.assertAmendments(3, 5)
 }
 
 func TestNewDataDirectoryExpectsTheShardsDomains(t *testing.T) {
@@ -118,7 +135,7 @@ func TestNewDataDirectoryExpectsTheShardsDomains(t *testing.T) {
 	b.finishEpoch()
 	for range 3 {
 		cards.sendEpoch(b, 1)
-		b.assertEpoch("degraded by silent_exporter", 100)
+		b.assertEpoch("unbounded by silent_exporter", 100)
 	}
 	cards.sendEpoch(b, 1, 2)
 	b.finishEpoch()
@@ -127,7 +144,7 @@ func TestNewDataDirectoryExpectsTheShardsDomains(t *testing.T) {
 }
 
 func TestEpochAwaitsTheDatagramThatRevealsTheLossOfItsLast(t *testing.T) {
-	for expectedState, settings := range map[string]ExporterConfig{"sequence_gap": flows, "degraded by sequence_gap": packets} {
+	for expectedState, settings := range map[string]ExporterConfig{"unbounded by sequence_gap": flows, "degraded by sequence_gap": packets} {
 		b, cards := newBench(t, settings), lineCards{}
 		cards.sendEpoch(b, 1, 2)
 		cards.buildDatagram(2) // It is lost.
@@ -158,34 +175,23 @@ func TestNewDomainReplacesAnotherBesideARestartedOptionsDomain(t *testing.T) {
 	b.assertEpoch("complete", 100)
 }
 
-// Domain 2 stops after epoch 0, and its template interval is unknown, so its earlier load stands for the loss for an hour.
-func TestLongOutageOfADomainAmendsEveryEpochWithAnAssumedLoad(t *testing.T) {
-	for name, test := range map[string]struct {
-		epochCount  traffic.Epoch
-		resume      func(*bench, lineCards)
-		expectedEnd traffic.Epoch
-	}{
-		"gap":     {20, func(b *bench, cards lineCards) { cards[2] += 1000; cards.sendEpoch(b, 1, 2) }, 21},
-		"restart": {20, func(b *bench, cards lineCards) { cards[2] = 0; cards.sendEpoch(b, 1, 2) }, 21},
-		"death":   {370, func(b *bench, cards lineCards) { cards.sendEpoch(b, 1) }, 360},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b, cards := newBench(t, packets), lineCards{2: 5000}
-			b.send(cards.buildDatagram(1), cards.buildDatagram(2))
-			b.finishEpoch()
-			for range test.epochCount {
-				cards.sendEpoch(b, 1)
-				b.finishEpoch()
-			}
-			test.resume(b, cards)
-			b.finishEpoch()
-			b.assertAmendments(0, test.expectedEnd)
-		})
+// Domain 2 is quiet, and stops after epoch 0. It passes for idle until the silence timeout.
+func TestLongOutageOfADomainHasNoEpochWithAnAssumedLoad(t *testing.T) {
+	b, cards := newBench(t, packets), lineCards{}
+	b.send(cards.buildDatagram(1), cards.buildDatagram(2))
+	b.finishEpoch()
+	for epoch := 1; epoch < 20; epoch++ {
+		if cards.sendEpoch(b, 1); epoch < 6 {
+			b.assertEpoch("complete", 10_000)
+		} else {
+			b.assertEpoch("unbounded by silent_exporter", 10_000)
+		}
 	}
+	b.assertAmendments(0, 6)
 }
 
-// Domain 2 stopped long before the edge's restart, and has its stored load until it is dead again.
-func TestDomainThatIsDeadAcrossARestartAmendsTheEpochsSinceThat(t *testing.T) {
+// Domain 2 stopped just before the edge's restart.
+func TestDomainThatIsDeadAcrossARestartHasNoAssumedLoad(t *testing.T) {
 	config, cards := newBench(t, packets).receiver.config, lineCards{}
 	config.DataDirectory = t.TempDir()
 	b := startBench(t, config, firstEpoch)
@@ -193,13 +199,13 @@ func TestDomainThatIsDeadAcrossARestartAmendsTheEpochsSinceThat(t *testing.T) {
 	b.finishEpoch()
 	testkit.RequireNoError(t, b.receiver.SaveState())
 	b = startBench(t, config, firstEpoch+1000)
-	for range 370 {
+	cards.sendEpoch(b, 1)
+	b.finishEpoch()
+	for range 10 {
 		cards.sendEpoch(b, 1)
-		b.finishEpoch()
+		b.assertEpoch("unbounded by silent_exporter", 10_000)
 	}
-	if spans := b.receiver.amendments.Spans; !slices.Contains(spans, traffic.EpochSpan{First: firstEpoch + 1000, End: firstEpoch + 1360}) {
-		t.Errorf("the amendments are %v, expected the hour from epoch %d", spans, firstEpoch+1000)
-	}
+	b.assertAmendments(0, 7)
 }
 
 // Domain 2 has replaced domain 1, whose silence is then no outage, also when the exporter stops after a restart of the edge.

@@ -65,6 +65,8 @@ type domain struct {
 	sequence  sequenceTracker
 	liveness
 	checkpoint telemetry.Checkpoint
+	// countedEpochs has the latest even and odd epoch in which one of its records has counted.
+	countedEpochs [2]traffic.Epoch
 	// initMilliseconds is the announced start of an IPFIX exporter's uptime, or 0.
 	initMilliseconds uint64
 	// restartCount invalidates the sets that were held before a restart.

@@ -59,6 +59,9 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	}
 	if silentCount > 0 && silentCount == exporterCount {
 		state.isUnbounded[causeSilentExporter] = true
+	} else if slices.Contains(state.isUnbounded[:], true) && r.hasValidCounts(state, measurement.Epoch) {
+		measurement.IsLossUnbounded = true
+		clear(state.isUnbounded[:])
 	}
 	err := r.applyLoss(measurement, state)
 	if exporterCount == 0 || measurement.Epoch < r.firstWholeEpoch {
@@ -66,6 +69,18 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 		return errors.Join(err, errors.New("no exporter has been heard"))
 	}
 	return err
+}
+
+// hasValidCounts reports whether a domain without an unbounded loss has counted a record in epoch.
+func (r *Receiver) hasValidCounts(state *epochState, epoch traffic.Epoch) bool {
+	for address, e := range r.exporters {
+		for _, d := range e.domains {
+			if d.countedEpochs[epoch&1] == epoch && !state.unboundedStreams[streamID{address, d}] && !state.unboundedStreams[streamID{address: address}] {
+				return !state.hasSharedDomain
+			}
+		}
+	}
+	return false
 }
 
 // applyLoss returns the causes of state.
@@ -78,6 +93,7 @@ func (r *Receiver) applyLoss(measurement *meter.Measurement, state *epochState) 
 	measurement.ExcessBytes += uint64(math.Ceil(min(state.excessBytes, maxEpochBytes)))
 	measurement.IsDelayExceeded = state.causes[causeDelayExceeded] != nil
 	measurement.IsTemplateUnconfirmed = state.causes[causeTemplateUnconfirmed] != nil
+	measurement.IsLossUnbounded = measurement.IsLossUnbounded || state.hasSilence
 	for c, err := range state.causes {
 		if err != nil {
 			r.metrics.lossEpochs.WithLabelValues(causes[c].name).Inc()
@@ -116,11 +132,11 @@ func (e *exporter) checkReadiness(state *epochState, rate uint32) {
 	}
 	switch {
 	case !hasTemplate:
-		_ = state.markUnbounded(causeNoTemplate, e.address, nil)
+		_ = state.markUnbounded(causeNoTemplate, streamID{address: e.address}, nil)
 	case e.hasSkippedRecord && !e.hasSelectedRecord:
-		_ = state.markUnbounded(causeUnobserved, e.address, nil)
+		_ = state.markUnbounded(causeUnobserved, streamID{address: e.address}, nil)
 	case rate == 0:
-		_ = state.markUnbounded(causeUnknownRate, e.address, nil)
+		_ = state.markUnbounded(causeUnknownRate, streamID{address: e.address}, nil)
 	}
 }
 
@@ -133,18 +149,19 @@ func (r *Receiver) checkSilence(e *exporter, state *epochState, epoch traffic.Ep
 		return false
 	}
 	isSilent = isUnheard || !isOverdue || s.Start.Before(epoch.Start())
-	switch {
-	case e.config.MaxPacketRate > 0 && !isUnheard:
-		_ = state.addLoss(causeSilentExporter, e.address, e.boundPackets(s.MeasureOverlap(epoch.Start(), epoch.End())), 1)
-	case isSilent:
-		_ = state.markUnbounded(causeSilentExporter, e.address, nil)
-	default:
-		rate = max(rate, 1)
-		_ = state.addLoss(causeSilentExporter, e.address, max(s.EstimatePackets(epoch.Start(), epoch.End())/float64(rate), 1), rate)
+	duration := traffic.EpochDuration
+	if !isUnheard {
+		duration = s.MeasureOverlap(epoch.Start(), epoch.End())
+	}
+	if e.config.MaxPacketRate > 0 {
+		_ = state.addLoss(causeSilentExporter, e.address, e.boundPackets(duration), 1)
+	} else {
+		rate, state.hasSilence = max(rate, 1), true
+		_ = state.addLoss(causeSilentExporter, e.address, max(s.PacketRate*duration.Seconds()/float64(rate), 1), rate)
 	}
 	for _, d := range e.domains {
-		if isSilent && !isUnheard {
-			r.amendSilence(e, d, d.activity.MeasureSilenceAt(epoch), epoch)
+		if s := d.activity.MeasureSilenceAt(epoch); r.isDead(e, d, s, epoch) {
+			r.amendSilence(e, d, s, epoch)
 		}
 	}
 	return isSilent
@@ -179,16 +196,21 @@ func (r *Receiver) AwaitsConfirmation(epoch traffic.Epoch, now time.Time) bool {
 // addDatagramLoss bounds the records of e that were lost.
 func (e *exporter) addDatagramLoss(state *epochState, epoch traffic.Epoch, rate uint32) {
 	recordCount, duration := 0.0, traffic.EpochDuration
+	var affected []streamID
 	for id, d := range e.domains {
 		c := d.sequence.chosen()
 		missingCount, gapDuration := c.gaps.Measure(epoch)
-		if duration = max(duration, gapDuration); missingCount > 0 && (id.Version == version9 || c.numbering&countsMessages != 0) {
+		if missingCount == 0 {
+			continue
+		}
+		if duration, affected = max(duration, gapDuration), append(affected, streamID{e.address, d}); id.Version == version9 || c.numbering&countsMessages != 0 {
 			recordCount += float64(missingCount) * e.boundDatagramRecords(id)
 		} else {
 			recordCount += float64(missingCount)
 		}
 	}
 	if state.overflowCount+state.discardedDatagrams[e] > 0 {
+		affected = append(affected, streamID{address: e.address})
 		// Gaps reveal most of the socket's drops again.
 		datagramRecords := e.boundDatagramRecords(slices.Collect(maps.Keys(e.domains))...)
 		recordCount = max(recordCount, float64(state.overflowCount)*datagramRecords) + float64(state.discardedDatagrams[e])*datagramRecords
@@ -200,7 +222,9 @@ func (e *exporter) addDatagramLoss(state *epochState, epoch traffic.Epoch, rate 
 	case e.config.MaxPacketRate > 0:
 		_ = state.addLoss(causeSequenceGap, e.address, e.boundPackets(duration), 1)
 	default:
-		_ = state.markUnbounded(causeSequenceGap, e.address, nil)
+		for _, lossy := range affected {
+			_ = state.markUnbounded(causeSequenceGap, lossy, nil)
+		}
 	}
 }
 

@@ -59,11 +59,23 @@ var causes = [causeCount]struct {
 		"shorten its refresh intervals, or set fixed_templates: true if it changes neither without a restart"},
 }
 
+// streamID is a domain of the exporter at address, or all its domains if domain is nil.
+type streamID struct {
+	address netip.Addr
+	domain  *domain
+}
+
 // epochState collects the evidence of loss in an epoch that is not finished.
 type epochState struct {
 	// causes has the first error of each cause. isUnbounded is set if nothing limits its loss.
 	causes      [causeCount]error
 	isUnbounded [causeCount]bool
+	// unboundedStreams have a cause of isUnbounded, which makes the epoch Missing unless another stream has counts.
+	unboundedStreams map[streamID]bool
+	// hasSilence is set if lostPackets includes the earlier load of a silent stream, which bounds nothing.
+	hasSilence bool
+	// hasSharedDomain is set if the records of several export processes may have been decoded by each other's templates.
+	hasSharedDomain bool
 	// lostPackets estimates the loss, and variance is that of the estimate.
 	lostPackets, variance      float64
 	excessPackets, excessBytes float64
@@ -80,7 +92,7 @@ type epochState struct {
 func (r *Receiver) findEpoch(epoch traffic.Epoch) *epochState {
 	state := r.epochs[epoch]
 	if state == nil {
-		state = &epochState{discardedDatagrams: map[*exporter]uint64{}, oldestRefreshes: map[refreshSource]datagramIndex{}}
+		state = &epochState{discardedDatagrams: map[*exporter]uint64{}, oldestRefreshes: map[refreshSource]datagramIndex{}, unboundedStreams: map[streamID]bool{}}
 		r.epochs[epoch] = state
 	}
 	return state
@@ -102,10 +114,10 @@ func (s *epochState) noteDoubtedRate(address netip.Addr) {
 	_ = s.noteCause(causeTemplateUnconfirmed, address, errors.New("it has stopped announcing a sampling rate, or has not repeated one since its restart"))
 }
 
-// markUnbounded is noteCause for a loss that nothing limits, which makes the epoch Missing.
-func (s *epochState) markUnbounded(c cause, address netip.Addr, detail error) error {
-	s.isUnbounded[c] = true
-	return s.noteCause(c, address, detail)
+// markUnbounded is noteCause for a loss that nothing limits.
+func (s *epochState) markUnbounded(c cause, affected streamID, detail error) error {
+	s.isUnbounded[c], s.unboundedStreams[affected] = true, true
+	return s.noteCause(c, affected.address, detail)
 }
 
 // addLoss is noteCause for sampleCount lost samples of rate packets each.
@@ -123,7 +135,7 @@ func (s *epochState) addSamples(sampleCount float64, rate uint32) {
 
 func (m *messageReader) markUnbounded(c cause, detail error) {
 	if m.exporter.config.mayObserve(m.direction) {
-		m.err = cmp.Or(m.err, m.epoch.markUnbounded(c, m.exporter.address, detail))
+		m.err = cmp.Or(m.err, m.epoch.markUnbounded(c, streamID{m.exporter.address, m.domain}, detail))
 	}
 }
 

@@ -145,7 +145,10 @@ func (m *messageReader) finishMessage() (recordCount uint32) {
 		}
 	}
 	if recordCount > 0 {
-		m.exporter.datagramRecords.Include(m.recorder.Settings().Epoch, recordCount)
+		epoch := m.recorder.Settings().Epoch
+		if m.exporter.datagramRecords.Include(epoch, recordCount); m.outcomes[outcomeCounted] > 0 {
+			m.domain.countedEpochs[epoch&1] = epoch
+		}
 	}
 	return recordCount
 }
@@ -155,7 +158,7 @@ func (r *Receiver) refuseSender(epoch *epochState, sender netip.Addr, cause erro
 	switch {
 	case cause != nil:
 		r.metrics.discarded.WithLabelValues("exporter_limit").Inc()
-		return epoch.markUnbounded(causeLimit, sender, cause)
+		return epoch.markUnbounded(causeLimit, streamID{address: sender}, cause)
 	case telemetry.IsIgnored(r.config.Exporters, r.config.Ignore, sender):
 		r.metrics.discarded.WithLabelValues("ignored").Inc()
 		return nil
@@ -202,6 +205,7 @@ func (m *messageReader) observeSequence() (isConsecutive bool) {
 	m.compareCheckpoint()
 	placed := m.domain.sequence.observe(&m.header, m.usage, m.now, m.index)
 	if placed == placedOverlapping {
+		m.epoch.hasSharedDomain = true
 		m.markUnbounded(causeSequenceGap, errors.New("it has used a sequence number twice; give each export process its own observation domain or source ID"))
 	}
 	return placed == placedNext

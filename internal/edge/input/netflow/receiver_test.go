@@ -42,14 +42,14 @@ func buildOptions(id uint16, fields ...inputtest.FlowField) []byte {
 	return buildSets(10, id, 1, append(inputtest.FlowRecord{newField(144, 4, 1)}, fields...))
 }
 
-// assertEpoch finishes an epoch. state is "complete", a reason of a Missing epoch, or the cause of a degraded one.
+// assertEpoch finishes an epoch. state is "complete", a reason of a Missing epoch, or the cause of a degraded one, whose loss may be unbounded.
 func (b *bench) assertEpoch(expectedState string, expectedPackets uint64) meter.Measurement {
 	b.t.Helper()
 	m := b.finishEpoch()
 	state := string(m.Missing)
 	if state == "" && (m.IsDegraded() || m.IsDelayExceeded) {
 		state, _, _ = strings.Cut(b.cause.Error(), ":")
-		state = "degraded by " + state
+		state = map[bool]string{false: "degraded by ", true: "unbounded by "}[m.IsLossUnbounded] + state
 	} else if state == "" {
 		state = "complete"
 	}
@@ -306,7 +306,7 @@ func TestSilence(t *testing.T) {
 	sendFor(10 * time.Second)
 	b.assertEpoch("complete", 100)
 	sendFor(5 * time.Second)
-	if m := b.assertEpoch("degraded by silent_exporter", 50); m.LostPackets < 50 {
+	if m := b.assertEpoch("unbounded by silent_exporter", 50); m.LostPackets < 50 {
 		t.Errorf("%d packets are lost, expected at least 50", m.LostPackets)
 	}
 	b.assertEpoch("silent_exporter", 0)
@@ -425,7 +425,7 @@ func TestLimits(t *testing.T) {
 	for index := range 2000 {
 		_ = b.receiver.Record(&b.recorder, buildDatagram5(0, 1, 1), netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}), b.now)
 	}
-	if b.assertEpoch("dead_input", 0); len(b.receiver.exporters) != telemetry.MaxExporterCount {
+	if b.assertEpoch("unbounded by limit", 3*telemetry.MaxExporterCount); len(b.receiver.exporters) != telemetry.MaxExporterCount {
 		t.Errorf("%d exporters are stored, expected %d", len(b.receiver.exporters), telemetry.MaxExporterCount)
 	}
 }

@@ -66,7 +66,7 @@ type ExporterConfig struct {
 	HasWireFrames bool `yaml:"wire_frames,omitempty"`
 	// MinMTU is the smallest IP length of a buffer's full segments. Zero selects minSegmentMTU, or MTU if that is less.
 	MinMTU uint32 `yaml:"min_mtu,omitempty"`
-	// MaxPacketRate, in packets per second, bounds the traffic of a dead agent. Without it that makes the epoch Missing.
+	// MaxPacketRate, in packets per second, bounds the traffic of a silent agent. Without it, that loss is unbounded.
 	MaxPacketRate float64 `yaml:"max_packet_rate,omitempty"`
 	// IgnoresCounters disables the comparison of the samples with sample numbers, sample
 	// pools and interface counters, for an agent that maintains them wrongly.

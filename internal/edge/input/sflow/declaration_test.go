@@ -57,10 +57,10 @@ func TestNewSwitchCountsOrDegradesUnlessItIsIgnored(t *testing.T) {
 		"exporters: [10.0.0.9]\nignore: [10.0.0.10]":                          {"ccccc", 20_000},
 		"exporters: [10.0.0.9]\nignore: [192.0.2.201]":                        {"ccccc", 20_000},
 		"exporters: [10.0.0.9]\nignore: [0.0.0.0/0]":                          {"ccccc", 20_000},
-		"exporters: [10.0.0.0/24]":                                            {"ccccm", 40_000},
+		"exporters: [10.0.0.0/24]":                                            {"ccccu", 40_000},
 		"exporters: [10.0.0.0/24]\nignore: [10.0.0.10]":                       {"ccccc", 20_000},
-		"exporters: [{address: 10.0.0.0/24, override_rate: 7}]":               {"ccccm", 280},
-		"exporters: [{address: 10.0.0.10/31, override_rate: 7}, 10.0.0.0/24]": {"ccccm", 20_140},
+		"exporters: [{address: 10.0.0.0/24, override_rate: 7}]":               {"ccccu", 280},
+		"exporters: [{address: 10.0.0.10/31, override_rate: 7}, 10.0.0.0/24]": {"ccccu", 20_140},
 	} {
 		totals := replayEpochs(NewReceiver(requireConfig(t, text), nil), 11,
 			buildSteadySeries(testAgent, 1, 0, 111), sendFrom(otherSender, 5, buildSteadySeries(otherAgent, 1, 75, 100)))
@@ -119,9 +119,9 @@ func TestReloadAffectsOnlyChangedExporters(t *testing.T) {
 		_ = receiver.Finish(&measurement, epoch.End())
 		totals = append(totals, measurement.Totals)
 	}
-	assertEpochs(t, "added", totals[:5], "dddcc", 40_000)
+	assertEpochs(t, "added", totals[:5], "uddcc", 40_000)
 	assertEpochs(t, "changed", totals[5:8], "dcc", 20_200)
-	assertEpochs(t, "retired", totals[8:], "mcc", 20_000)
+	assertEpochs(t, "retired", totals[8:], "ucc", 20_000)
 	testkit.RequireNoError(t, receiver.SaveState())
 	restarted := newTestReceiver(Config{DataDirectory: config.DataDirectory})
 	if restarted.loadExporters(); len(restarted.exporters) != 1 || len(receiver.devices) != 1 || receiver.entryCount != 1 {

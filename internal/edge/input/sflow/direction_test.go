@@ -53,7 +53,7 @@ func TestCountsEachPacketOnceInOneDirection(t *testing.T) {
 		"one port on egress only":           {Config{}, samples{buildSample(3, 3, 4), buildSample(6, 5, 6)}, "d", 100_000},
 		"that port filtered out":            {listExporter(ExporterConfig{Interfaces: []uint32{3}}), samples{buildSample(3, 3, 4), buildSample(6, 5, 6)}, "c", 100_000},
 		"filter":                            {listExporter(ExporterConfig{Interfaces: []uint32{3, 7}}), samples{buildSample(3, 3, 4), buildSample(4, 4, 3), buildSample(bridge, 7, 3), buildSample(bridge, 8, 3)}, "c", 200_000},
-		"listed port never named":           {listExporter(ExporterConfig{Interfaces: []uint32{3, 9}}), samples{buildSample(3, 3, 4)}, "m", 100_000},
+		"listed port never named":           {listExporter(ExporterConfig{Interfaces: []uint32{3, 9}}), samples{buildSample(3, 3, 4)}, "u", 100_000},
 		"flooded on egress only":            {Config{}, samples{buildSample(4, 3, 4), buildSample(4, 3, flooded)}, "m", 0},
 		"flooded in both directions":        {Config{}, samples{buildSample(3, 3, flooded), buildSample(4, 3, 4), buildSample(4, 3, flooded)}, "c", 100_000},
 		"discarded":                         {Config{}, samples{buildSample(1, 1001, discarded), buildSample(2, 1001, 0)}, "c", 200_000},

@@ -30,9 +30,8 @@ type exporter struct {
 	// uptimeTime is when that datagram would have arrived with the shortest recent delay.
 	uptimeTime time.Time
 	activity   telemetry.Activity
-	// heartbeat is that of the counter samples, of which it has sent one if hasCounterSample is set.
-	heartbeat        telemetry.Heartbeat
-	hasCounterSample bool
+	// heartbeat is that of the counter samples.
+	heartbeat telemetry.Heartbeat
 	// amendedSilence is the start of the last silence whose first epochs have been amended.
 	amendedSilence time.Time
 	// isSilent is set if it sent nothing in the last finished epoch, and should have.

@@ -50,9 +50,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 		errs = append(errs, r.checkExporters(measurement, loss, now), r.checkDevices(measurement, loss),
 			checkUnknownSender(loss, measurement.ExporterRate), r.checkConflicts(loss))
 	}
-	if loss.missing != "" {
-		telemetry.MarkMissing(measurement, loss.missing)
-	}
+	measurement.IsLossUnbounded = loss.isUnbounded
 	ambiguousCount := telemetry.BoundPackets(loss.ambiguousVariance, loss.ambiguousPackets)
 	measurement.LostPackets += telemetry.BoundPackets(loss.variance, loss.packets[:]...) + ambiguousCount
 	measurement.AmbiguousPackets += ambiguousCount
@@ -78,7 +76,7 @@ func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch, isStop
 		amendments = new(telemetry.Amendments)
 	}
 	for _, e := range r.exporters {
-		e.gaps.Amend(amendments, r.findMaxUnprovedSilence(e), amendedEnd)
+		e.gaps.Amend(amendments, r.config.SilenceTimeout, amendedEnd)
 		if e.sequence.isStarted && e.checkpoint.Update(e.sequence.highest+1, e.sequenceTime, unfinished, isStopping) {
 			r.isEvidenceChanged = true
 		}
@@ -142,46 +140,30 @@ func (r *Receiver) isStopped(e *exporter, epoch traffic.Epoch, now time.Time) bo
 	return s.IsOverdue(now) && e.affectsEpoch(s, end) || end.Sub(s.Start) > r.config.SilenceTimeout
 }
 
-// findMaxUnprovedSilence returns the longest silence in which e can pass for idle.
-func (r *Receiver) findMaxUnprovedSilence(e *exporter) time.Duration {
-	return max(r.config.SilenceTimeout, telemetry.GapFactor*e.heartbeat.Interval)
+// amendSilence amends the epochs before epoch in which e, which is silent since start, has passed for idle, once it is dead.
+func (r *Receiver) amendSilence(e *exporter, start time.Time, epoch traffic.Epoch) {
+	if duration := epoch.End().Sub(start); duration > r.config.SilenceTimeout && e.heartbeat.IsOverdue(duration) && start != e.amendedSilence {
+		e.amendedSilence = start
+		r.amendments.AmendSince(start, r.config.SilenceTimeout, epoch)
+	}
 }
 
-// addSilenceLoss adds the part of s, a silence of e, that lies in epoch before end. While e may only be idle,
-// its earlier load stands for that loss. Once it is dead, only MaxPacketRate bounds it.
+// addSilenceLoss adds the part of s, a silence of e, that lies in epoch before end.
 func (r *Receiver) addSilenceLoss(loss *epochLoss, e *exporter, s telemetry.Silence, epoch traffic.Epoch, end time.Time) {
-	duration := end.Sub(s.Start)
-	isDead := s.Start.Before(epoch.Start()) && duration > traffic.EpochDuration &&
-		(!e.hasCounterSample || e.heartbeat.IsOverdue(duration, r.config.SilenceTimeout))
-	if isDead && s.Start != e.amendedSilence {
-		e.amendedSilence = s.Start
-		r.amendments.AmendSince(s.Start, r.findMaxUnprovedSilence(e), epoch)
-	}
-	switch weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout)); {
-	case e.device.config.MaxPacketRate > 0:
-		loss.addPackets(silentExporter, max(e.device.config.MaxPacketRate*s.MeasureOverlap(epoch.Start(), end).Seconds(), 1), 1)
-	case isDead:
-		loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
-	default:
-		loss.addPackets(silentExporter, max(s.EstimatePackets(epoch.Start(), end), float64(weight)), weight)
-	}
+	weight := e.computeWeight(s.Start.Add(-r.config.SilenceTimeout))
+	loss.addSilence(e.device.config, s.MeasureOverlap(epoch.Start(), end), s.EstimatePackets(epoch.Start(), end), weight)
 }
 
-// addLateStartLoss assumes that an exporter had the same load before its first datagram as in the rest of the epoch.
+// addLateStartLoss estimates the load of an exporter before its first datagram from the rest of the epoch.
 func (r *Receiver) addLateStartLoss(loss *epochLoss, epoch traffic.Epoch) {
 	for e, startTime := range loss.lateStarts {
-		observedDuration := epoch.End().Sub(startTime)
-		if observedDuration < time.Second {
-			loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
-			continue
-		}
-		weight := e.computeWeight(startTime.Add(-r.config.SilenceTimeout))
-		packets := float64(max(e.activity.CountPackets(epoch), uint64(weight))) * startTime.Sub(epoch.Start()).Seconds() / observedDuration.Seconds()
-		loss.addPackets(silentExporter, max(packets, float64(weight)), weight)
+		duration, weight := startTime.Sub(epoch.Start()), e.computeWeight(startTime.Add(-r.config.SilenceTimeout))
+		packetRate := float64(max(e.activity.CountPackets(epoch), uint64(weight))) / max(epoch.End().Sub(startTime), time.Second).Seconds()
+		loss.addSilence(e.device.config, duration, packetRate*duration.Seconds(), weight)
 	}
 }
 
-// checkExporters adds the loss of the exporters that have stopped. If all have, or one has shown no load, the epoch is Missing.
+// checkExporters adds the loss of the exporters that have stopped. If all have, the epoch is Missing.
 func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLoss, now time.Time) error {
 	start, end := measurement.Epoch.Start(), measurement.Epoch.End()
 	var silent []netip.Addr
@@ -198,8 +180,10 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 		case e.activity.FirstSeen.IsZero() || !e.activity.FirstSeen.Before(end):
 			isStopped = true
 			s.Start = time.Time{}
-			loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
+			r.amendSilence(e, e.checkpoint.Time, measurement.Epoch)
+			loss.addSilence(e.device.config, traffic.EpochDuration, 0, 0)
 		case isStopped:
+			r.amendSilence(e, s.Start, measurement.Epoch)
 			r.addSilenceLoss(loss, e, s, measurement.Epoch, end)
 		}
 		isSilent := isStopped && s.Start.Before(start)
@@ -213,12 +197,13 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 	for _, entry := range r.awaited {
 		isExpected[entry.Address] = true
 		silent = append(silent, entry.Address)
-		loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
+		settings, _ := r.config.findExporter(entry.Address)
+		loss.addSilence(settings, traffic.EpochDuration, 0, 0)
 	}
 	for _, listed := range r.config.Exporters {
 		if address := listed.Address.Addr(); listed.Address.IsSingleIP() && !isExpected[address] {
 			silent = append(silent, address)
-			loss.markUnbounded(silentExporter, traffic.ReasonDeadInput)
+			loss.addSilence(listed, traffic.EpochDuration, 0, 0)
 		}
 	}
 	r.addLateStartLoss(loss, measurement.Epoch)
@@ -236,7 +221,7 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 }
 
 // checkDevices adds the loss of the devices that send datagrams, but have never shown that
-// they sample what counts. If none has, or no counters measure that loss, the epoch is Missing.
+// they sample what counts. If none has, the epoch is Missing.
 func (r *Receiver) checkDevices(measurement *meter.Measurement, loss *epochLoss) error {
 	var errs []error
 	reason := traffic.ReasonUnknownSamplingRate
@@ -255,14 +240,14 @@ func (r *Receiver) checkDevices(measurement *meter.Measurement, loss *epochLoss)
 			errs = append(errs, fmt.Errorf("exporter %s has taken no sample in the direction %s; check sflow.direction", address, r.config.Direction))
 		case d.rate == 0:
 			if !d.isMeasuredByCounters() || d.hasUnseenPort() {
-				loss.markUnbounded(unsampledExporter, traffic.ReasonUnknownSamplingRate)
+				loss.markUnbounded(unsampledExporter)
 			}
 			// The counters give its last load. The load of all others is the margin for a rise since then.
 			loss.addPackets(unsampledExporter, float64(max(measurement.PacketCount, uint64(measurement.ExporterRate))), measurement.ExporterRate)
 			errs = append(errs, fmt.Errorf("exporter %s has sent no flow sample; enable its sampling, or set its default_rate if it is idle", address))
 		case d.hasUnseenPort():
 			hasSamplingDevice = true
-			loss.markUnbounded(unsampledExporter, traffic.ReasonDeadInput)
+			loss.markUnbounded(unsampledExporter)
 			errs = append(errs, fmt.Errorf("exporter %s has not named each of the interfaces %v", address, d.config.Interfaces))
 		default:
 			hasSamplingDevice = true

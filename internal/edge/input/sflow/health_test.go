@@ -55,12 +55,14 @@ func replayEpochs(receiver *Receiver, epochCount int, series ...[]timedDatagram)
 	return totals
 }
 
-// describeEpochs has a letter for each epoch: complete, degraded or missing.
+// describeEpochs has a letter for each epoch: complete, degraded, degraded with an unbounded loss, or missing.
 func describeEpochs(totals []meter.Totals) string {
 	letters := []byte(strings.Repeat("c", len(totals)))
 	for i, epoch := range totals {
 		if epoch.Missing != "" {
 			letters[i] = 'm'
+		} else if epoch.IsLossUnbounded {
+			letters[i] = 'u'
 		} else if epoch.LostPackets > 0 {
 			letters[i] = 'd'
 		}
@@ -105,22 +107,22 @@ func TestStoppedExporterMakesEpochsPartial(t *testing.T) {
 		datagrams []timedDatagram
 		expected  string
 	}{
-		"busy":                        {Config{}, busy, "cdmm"},
+		"busy":                        {Config{}, busy, "cumm"},
 		"a sample in 2 s":             {Config{}, buildSeries(1, 0, 70, 2, testSample), "cccccccmmm"},
-		"counters only":               {idle, buildSeries(1, 1, 30, 20, emptyCounters), "dcccccccmm"},
+		"counters only":               {idle, buildSeries(1, 1, 30, 20, emptyCounters), "ucccccccmm"},
 		"no sampling":                 {Config{}, buildSeries(1, 1, 30, 20, emptyCounters), "mmm"},
-		"stops just before the end":   {Config{}, buildSeries(1, 0, 19.8, 0.01, testSample), "cdm"},
-		"batches stop before the end": {Config{}, generateSeries(testAgent, 1, 0.5, 19, 1, repeatSamples(slices.Repeat([][]byte{testSample}, 20)...)), "cdm"},
+		"stops just before the end":   {Config{}, buildSeries(1, 0, 19.8, 0.01, testSample), "cum"},
+		"batches stop before the end": {Config{}, generateSeries(testAgent, 1, 0.5, 19, 1, repeatSamples(slices.Repeat([][]byte{testSample}, 20)...)), "cum"},
 		"stops at the end":            {Config{}, buildSeries(1, 0, 20, 0.125, testSample), "ccm"},
 		"outage across the end":       {Config{}, slices.Concat(buildSeries(1, 0, 9.875, 0.0125, testSample), buildSeries(805, 10.05, 30, 0.0125, testSample)), "ddc"},
-		"short timeout":               {idleBriefly, buildSeries(1, 1, 30, 20, emptyCounters), "dcccmm"},
-		"link becomes idle":           {Config{}, slices.Concat(busy, buildSeries(1120, 35, 200, 20, emptyCounters)), "cdmccccccccccccc"},
-		"network outage":              {Config{}, slices.Concat(busy, buildSeries(1280, 35, 55, 0.125, testSample)), "cdmdcdm"},
+		"short timeout":               {idleBriefly, buildSeries(1, 1, 30, 20, emptyCounters), "ucccmm"},
+		"link becomes idle":           {Config{}, slices.Concat(busy, buildSeries(1120, 35, 200, 20, emptyCounters)), "cumccccccccccccc"},
+		"network outage":              {Config{}, slices.Concat(busy, buildSeries(1280, 35, 55, 0.125, testSample)), "cumdcum"},
 		"restart at once":             {Config{}, slices.Concat(busy, buildSeries(1, 15, 30, 0.125, testSample)), "ccc"},
-		"restart in the epoch":        {Config{}, slices.Concat(busy, buildSeries(1, 18, 30, 0.125, testSample)), "cdc"},
-		"restart in the next":         {Config{}, slices.Concat(busy, buildSeries(1, 25, 40, 0.125, testSample)), "cdmc"},
-		"restart when silent":         {Config{}, slices.Concat(busy, buildSeries(1, 35, 50, 0.125, testSample)), "cdmmc"},
-		"listed starts late":          {listed, buildSeries(1, 15, 30, 0.125, testSample), "mdc"},
+		"restart in the epoch":        {Config{}, slices.Concat(busy, buildSeries(1, 18, 30, 0.125, testSample)), "cuc"},
+		"restart in the next":         {Config{}, slices.Concat(busy, buildSeries(1, 25, 40, 0.125, testSample)), "cuuc"},
+		"restart when silent":         {Config{}, slices.Concat(busy, buildSeries(1, 35, 50, 0.125, testSample)), "cumuc"},
+		"listed starts late":          {listed, buildSeries(1, 15, 30, 0.125, testSample), "muc"},
 		"other direction":             {Config{}, buildSeries(1, 0, 30, 0.125, egressSample), "mmm"},
 		"configured direction":        {Config{Direction: traffic.EgressOnly}, buildSeries(1, 0, 30, 0.125, egressSample), "ccc"},
 	} {
@@ -223,8 +225,8 @@ func TestReturnAfterTheBoundaryHidesNoPause(t *testing.T) {
 		bursts[index].seconds = 0.7 + float64(index/32)
 	}
 	totals := replayEpochs(receiver, 5, paused, bursts)
-	if actual := describeEpochs(totals); actual != "cdmdc" {
-		t.Errorf("the epochs are %s, expected cdmdc", actual)
+	if actual := describeEpochs(totals); actual != "cuudc" {
+		t.Errorf("the epochs are %s, expected cuudc", actual)
 	}
 	assertAmendments(t, receiver, 1, 2)
 }
@@ -240,18 +242,39 @@ func TestGapOfAQuietAgentAmendsTheEpochsSinceItsPreviousDatagram(t *testing.T) {
 	assertAmendments(t, restarted, 1, 2)
 }
 
-// The second agent stops at second 45. Its counter samples were 10 s apart.
-func TestDeadAgentHasOnlyADeclaredBound(t *testing.T) {
-	for maxPacketRate, expected := range map[float64]string{0: "ccccddmm", 1e6: "ccccdddd"} {
+// The second agent stops at second 45, when a flood may have begun. Its counter samples were 10 s apart.
+func TestSilentAgentHasOnlyADeclaredBoundAndKeepsTheOthersCounts(t *testing.T) {
+	for maxPacketRate, letter := range map[float64]string{0: "u", 1e6: "d"} {
 		receiver := newTestReceiver(Config{Exporters: ListAllAgents(ExporterConfig{MaxPacketRate: maxPacketRate})})
-		totals := replayEpochs(receiver, 8, buildSteadySeries(testAgent, 1, 0, 81), generateSeries(otherAgent, 1, 0, 45, 0.125, func(index uint32) [][]byte {
+		totals := replayEpochs(receiver, 12, buildSteadySeries(testAgent, 1, 0, 121), generateSeries(otherAgent, 1, 0, 45, 0.125, func(index uint32) [][]byte {
 			return [][]byte{testSample, emptyCounters}[:2-min(index%80, 1)]
 		}))
-		if assertEpochs(t, "dead", totals, expected, 20_000); float64(totals[7].LostPackets) < 10*maxPacketRate {
-			t.Errorf("the last epoch has %+v, expected a loss of %g", totals[7], 10*maxPacketRate)
+		if assertEpochs(t, "dead", totals, "cccc"+strings.Repeat(letter, 8), 20_000); float64(totals[11].LostPackets) < max(10*maxPacketRate, 80_000) {
+			t.Errorf("the last epoch has %+v, expected a loss of %g, or else the earlier load", totals[11], 10*maxPacketRate)
 		}
-		assertAmendments(t, receiver, 4, 6)
+		assertAmendments(t, receiver, 4, 10)
 	}
+}
+
+// The second agent's first counter samples are 0.2 s apart, and the next ones follow after 30 s.
+func TestIdleAgentIsNotDeadWithinTheSilenceTimeout(t *testing.T) {
+	receiver := newTestReceiver(Config{})
+	totals := replayEpochs(receiver, 4, buildSteadySeries(testAgent, 1, 0, 41),
+		generateSeries(otherAgent, 1, 0, 5, 0.2, repeatSamples(testSample, emptyCounters)), generateSeries(otherAgent, 26, 35, 36, 1, repeatSamples(emptyCounters)))
+	assertEpochs(t, "idle", totals, "uuuc", 20_000)
+	assertAmendments(t, receiver, 0, 0)
+}
+
+// A quiet agent stops at second 5, and the edge restarts before that has shown.
+func TestAgentThatNeverReturnsAfterARestartAmendsItsUnconfirmedEpochs(t *testing.T) {
+	config := Config{DataDirectory: t.TempDir()}
+	receiver := newTestReceiver(config)
+	assertEpochs(t, "quiet", replayEpochs(receiver, 3, buildSeries(1, 5, 6, 10, testSample)), "ccc", 0)
+	testkit.RequireNoError(t, receiver.SaveState())
+	restarted := newTestReceiver(config)
+	restarted.loadExporters()
+	_, _ = measureEpoch(restarted, 10, 1) // The error names the silent agent.
+	assertAmendments(t, restarted, 0, 7)
 }
 
 // The port's counters show at second 61 that it has had ten times the packets of its samples since second 41.
@@ -281,12 +304,6 @@ func TestLossThatEveryBoundAllowsForAmendsNothing(t *testing.T) {
 	assertAmendments(t, receiver, 0, 0)
 }
 
-func TestOutageBeforeARestartHasNoBoundInItsOwnEpoch(t *testing.T) {
-	receiver := newTestReceiver(Config{})
-	replayEpochs(receiver, 3, buildSeries(1000, 0, 12, 0.125, testSample), buildSeries(1, 18, 31, 0.125, testSample))
-	assertAmendments(t, receiver, 1, 2)
-}
-
 // The edge crashes in epoch 2, and its next run begins with a datagram that does not follow the last one of epoch 1.
 func TestCrashAmendsOnlyAnEpochThatEndedInSilence(t *testing.T) {
 	for interval, expectedEnd := range map[float64]traffic.Epoch{0.5: 1, 10: 2} {
@@ -303,11 +320,11 @@ func TestCrashAmendsOnlyAnEpochThatEndedInSilence(t *testing.T) {
 }
 
 // The second agent polls every 50 s, and its datagrams from second 55 to 145 are lost. It is never dead.
-func TestOutageBeyondTheSilenceTimeoutAmendsEveryEpochWithAnAssumedLoad(t *testing.T) {
+func TestOutageBeyondTheSilenceTimeoutHasNoEpochWithAnAssumedLoad(t *testing.T) {
 	receiver := newTestReceiver(Config{})
 	polled := generateSeries(otherAgent, 1, 0, 161, 0.125, func(index uint32) [][]byte {
 		return [][]byte{testSample, emptyCounters}[:2-min(index%400, 1)]
 	})
-	replayEpochs(receiver, 16, buildSteadySeries(testAgent, 1, 0, 161), slices.Delete(polled, 55*8, 145*8))
-	assertAmendments(t, receiver, 5, 14)
+	totals := replayEpochs(receiver, 16, buildSteadySeries(testAgent, 1, 0, 161), slices.Delete(polled, 55*8, 145*8))
+	assertEpochs(t, "outage", totals, "cccccuuuuuuuuudc", 100_000)
 }

@@ -11,9 +11,9 @@ func TestListedLAGIsBoundedUntilItsMembersAreKnown(t *testing.T) {
 		lagPackets uint32
 		expected   string
 	}{
-		"LAG is polled":         {4000, "dddcccccc"},
-		"LAG is not polled":     {0, "dddcccccc"},
-		"a member is unsampled": {8000, "ddddddddd"},
+		"LAG is polled":         {4000, "uddcccccc"},
+		"LAG is not polled":     {0, "uddcccccc"},
+		"a member is unsampled": {8000, "udddddddd"},
 	} {
 		totals := replayEpochs(newTestReceiver(listExporter(ExporterConfig{Interfaces: []uint32{testLAG}})), 9,
 			generateSeries(testAgent, 1, 0, 91, 0.1, func(i uint32) (samples [][]byte) {
@@ -45,7 +45,7 @@ func TestUnpolledPortIsNoMemberAfterTimeout(t *testing.T) {
 		generateSeries(testAgent, 1, 0, 81, 0.1, func(i uint32) [][]byte {
 			return [][]byte{buildCounters(1, 1000*i, 0, testLAG), buildSample(1, 1, testUplink), buildSample(2, 2, testUplink)}
 		}))
-	assertEpochs(t, "unpolled", totals, "ddddddcc", 100_000)
+	assertEpochs(t, "unpolled", totals, "udddddcc", 100_000)
 }
 
 // Port 2 leaves the LAG after 15 s, and keeps its traffic.

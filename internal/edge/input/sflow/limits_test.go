@@ -26,6 +26,6 @@ func TestLimitLossIsRevealedAfterItsEpoch(t *testing.T) {
 // Between the loss of the edge's data directory and its next start, its shard is restored from a backup without the copy.
 func TestLimitShardWithoutCopyForgetsDeadExporter(t *testing.T) {
 	healthy := buildSteadySeries(testAgent, 1, 0, 31)
-	assertEpochs(t, "with the copy", replayEpochs(startReceiver(t, Config{}, exportTwoExporters(t, otherAgent)), 3, healthy), "mmm", 20_000)
+	assertEpochs(t, "with the copy", replayEpochs(startReceiver(t, Config{}, exportTwoExporters(t, otherAgent)), 3, healthy), "uuu", 20_000)
 	requireEpochs(t, describeEpochs(replayEpochs(startReceiver(t, Config{}, nil), 3, healthy)), "ccc")
 }

@@ -1,7 +1,6 @@
 package sflow
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -48,8 +47,8 @@ type epochLoss struct {
 	// discardedDatagrams overflowed the socket or were undecodable. Gaps reveal most of them again.
 	discardedDatagrams uint64
 	sources            map[*source]*sourceEpoch
-	// missing is set if no finite bound of the loss exists.
-	missing traffic.Reason
+	// isUnbounded is set if no finite bound of the loss exists. packets then only estimates it.
+	isUnbounded bool
 	// lateStarts has the time at which each expected exporter of unknown load began to send.
 	lateStarts map[*exporter]time.Time
 	// unknownSenderError describes the first sender that neither counts nor is ignored. One
@@ -106,8 +105,19 @@ func (l *epochLoss) addFurtherSegments(segmentCount, rate float64, isAmbiguous b
 	}
 }
 
-// markUnbounded adds a loss that nothing limits, which makes the epoch Missing with reason.
-func (l *epochLoss) markUnbounded(cause lossCause, reason traffic.Reason) {
+// markUnbounded adds a loss that nothing limits.
+func (l *epochLoss) markUnbounded(cause lossCause) {
 	l.packets[cause] = max(l.packets[cause], 1) // This reports the cause.
-	l.missing = cmp.Or(l.missing, reason)
+	l.isUnbounded = true
+}
+
+// addSilence adds the traffic of an exporter in a silence of duration. Only its MaxPacketRate bounds that, since a flood
+// can be the cause of the silence. estimatedPackets is from its load at another time, in samples of the given weight.
+func (l *epochLoss) addSilence(settings ExporterConfig, duration time.Duration, estimatedPackets float64, weight uint32) {
+	if settings.MaxPacketRate > 0 {
+		l.addPackets(silentExporter, max(settings.MaxPacketRate*duration.Seconds(), 1), 1)
+		return
+	}
+	l.addPackets(silentExporter, max(estimatedPackets, float64(weight)), max(weight, 1))
+	l.markUnbounded(silentExporter)
 }

@@ -148,7 +148,6 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 		reader.readCounterSample(&g.counterSamples[i])
 	}
 	isConsecutive := !arrival.isFirst && arrival.skippedCount == 0
-	e.hasCounterSample = e.hasCounterSample || len(g.counterSamples) > 0
 	e.heartbeat.Observe(now, len(g.counterSamples) > 0, isConsecutive)
 	e.activity.Observe(now, reader.selectedCount, reader.selectedPackets, isConsecutive)
 	return err
@@ -181,7 +180,7 @@ func (r *Receiver) addRefusedSamples(loss *epochLoss, cause lossCause, settings 
 	for i := range r.datagram.flowSamples {
 		weight := float64(r.boundSamplePackets(&r.datagram.flowSamples[i], settings))
 		if weight == 0 {
-			loss.markUnbounded(cause, traffic.ReasonUnknownSamplingRate)
+			loss.markUnbounded(cause)
 		}
 		loss.addSamples(cause, 1, weight)
 		maxWeight = max(maxWeight, weight)
@@ -256,11 +255,7 @@ func (r *Receiver) addInterruption(e *exporter, s telemetry.Silence, end time.Ti
 		return
 	}
 	epoch := traffic.EpochAt(end)
-	amendedEnd := epoch
-	if e.device.config.MaxPacketRate == 0 {
-		amendedEnd++ // The earlier load is no bound of an outage.
-	}
-	r.amendments.AmendSince(s.Start, r.findMaxUnprovedSilence(e), amendedEnd)
+	r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, epoch)
 	r.addSilenceLoss(r.findLoss(epoch), e, s, epoch, end)
 }
 

@@ -58,8 +58,8 @@ func TestCumulativeCountsRevealLoss(t *testing.T) {
 		"sources share numbers":  {Config{}, func(i uint32) [][]byte { return build(1+i%2, i, 1000*i) }, "ccccc", 100_000},
 		"counters outrun":        {Config{}, withCounters(1, 3000), "ccddd", 300_000},
 		"port is not sampled":    {Config{}, withCounters(2, 3000), "ccccc", 100_000},
-		"listed but not sampled": {listExporter(ExporterConfig{Interfaces: []uint32{1, 2}}), withCounters(2, 3000), "dcddd", 400_000},
-		"counters are ignored":   {listExporter(ExporterConfig{IgnoresCounters: true}), func(i uint32) [][]byte { return build(1, 3*i, 9000*i) }, "dcccc", 100_000},
+		"listed but not sampled": {listExporter(ExporterConfig{Interfaces: []uint32{1, 2}}), withCounters(2, 3000), "ucddd", 400_000},
+		"counters are ignored":   {listExporter(ExporterConfig{IgnoresCounters: true}), func(i uint32) [][]byte { return build(1, 3*i, 9000*i) }, "ucccc", 100_000},
 	} {
 		totals := replayEpochs(newTestReceiver(test.config), 5, generateSeries(testAgent, 1, 0, 51, 0.1, test.build))
 		assertEpochs(t, name, totals, test.expected, 100_000)

@@ -45,11 +45,11 @@ func TestNewDataDirectoryExpectsExportersOfTheShard(t *testing.T) {
 		expected        string
 		expectedPackets uint64
 	}{
-		"healthy":                   {Config{}, otherAgent, 0, "dcc", 40_000},
-		"stopped":                   {Config{}, otherAgent, 200, "mmm", 20_000},
-		"stopped with a shared ID":  {Config{}, testAgent, 200, "mmm", 20_000},
-		"returns after the timeout": {Config{}, otherAgent, 75, "mmmmmmmdc", 40_000},
-		"retired by a list":         {listExporter(ExporterConfig{}), otherAgent, 200, "dcc", 20_000},
+		"healthy":                   {Config{}, otherAgent, 0, "ucc", 40_000},
+		"stopped":                   {Config{}, otherAgent, 200, "uuu", 20_000},
+		"stopped with a shared ID":  {Config{}, testAgent, 200, "uuu", 20_000},
+		"returns after the timeout": {Config{}, otherAgent, 75, "uuuuuuuuc", 40_000},
+		"retired by a list":         {listExporter(ExporterConfig{}), otherAgent, 200, "ucc", 20_000},
 	} {
 		// As after any restart, the epoch of an expected exporter's first datagram is degraded.
 		// Each exporter now sends from the other's address.
@@ -66,8 +66,8 @@ func TestRestoredExporterIsExpectedUntilTheFileIsDeleted(t *testing.T) {
 		assertEpochs(t, name, replayEpochs(receiver, 2, buildSteadySeries(testAgent, 1, 0, 21)), expected, 20_000)
 		testkit.RequireNoError(t, receiver.SaveState())
 	}
-	runEdge("new directory", "mm")
-	runEdge("restart", "mm")
+	runEdge("new directory", "uu")
+	runEdge("restart", "uu")
 	testkit.RequireNoError(t, os.Remove(filepath.Join(config.DataDirectory, rosterFileName)))
 	runEdge("deleted file", "cc")
 }
@@ -78,7 +78,7 @@ func TestRestoredExporterMayChangeItsSenderAfterARestart(t *testing.T) {
 	testkit.RequireNoError(t, startReceiver(t, config, encoded).SaveState())
 	totals := replayEpochs(startReceiver(t, config, encoded), 9,
 		sendFrom(otherSender, 1e5, buildSteadySeries(testAgent, 1, 75, 101)), sendFrom(testSender, 5e4, buildSteadySeries(otherAgent, 5000, 75, 101)))
-	assertEpochs(t, "restart", totals, "mmmmmmmdc", 40_000)
+	assertEpochs(t, "restart", totals, "mmmmmmmuc", 40_000)
 }
 
 func TestEntryWithoutLearnedTimeEnforcesItsSender(t *testing.T) {
@@ -118,7 +118,7 @@ func TestRestorationMarksTheOpenEpochOfAReturningExporter(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	measurement := recorder.Measure()
 	_ = receiver.Finish(&measurement, measurement.Epoch.End()) // The totals show any error.
-	if actual := describeEpochs(append(totals, measurement.Totals)); firstEpoch != 2 || actual != "ccd" || measurement.PacketCount+measurement.LostPackets < 40_000 {
-		t.Errorf("the epochs are %q with %+v last, and the first valid one is %d, expected \"ccd\" with a bound of 40,000, and 2", actual, measurement.Totals, firstEpoch)
+	if actual := describeEpochs(append(totals, measurement.Totals)); firstEpoch != 2 || actual != "ccu" || measurement.PacketCount+measurement.LostPackets < 40_000 {
+		t.Errorf("the epochs are %q with %+v last, and the first valid one is %d, expected \"ccu\" with an estimate of 40,000, and 2", actual, measurement.Totals, firstEpoch)
 	}
 }

@@ -82,9 +82,9 @@ func TestSuccessorReplacesStoppedExporter(t *testing.T) {
 		expected      string
 	}{
 		"at once":             {15, "cccccccc"},
-		"at the end":          {19.9, "cdcccccc"},
-		"after an outage":     {35, "cdmmcccc"},
-		"after a long outage": {95, "cdmmmmmmmmcc"},
+		"at the end":          {19.9, "cucccccc"},
+		"after an outage":     {35, "cumucccc"},
+		"after a long outage": {95, "cummmmmmmucc"},
 	} {
 		config := Config{DataDirectory: t.TempDir(), Ignore: []telemetry.AddressRange{parseRange(otherSender.String())}}
 		receiver := newTestReceiver(config)
@@ -104,7 +104,7 @@ func TestSecondDeviceBehindRelayReplacesNone(t *testing.T) {
 	config := Config{DataDirectory: t.TempDir()}
 	receiver := newTestReceiver(config)
 	totals := replayEpochs(receiver, 5, sendFrom(testSender, 1e5, buildSteadySeries(testAgent, 5000, 0, 25)), sendFrom(testSender, 5e4, buildSteadySeries(testAgent, 1, 15, 51)))
-	assertEpochs(t, "overlap", totals, "ccdmm", 20_000)
+	assertEpochs(t, "overlap", totals, "ccuuu", 20_000)
 	testkit.RequireNoError(t, receiver.SaveState())
 	restarted := newTestReceiver(config)
 	if restarted.loadExporters(); len(restarted.exporters) != 2 {
@@ -149,7 +149,7 @@ func TestUnknownSenderAltersNoCount(t *testing.T) {
 		"new agent by relay":  {sendFrom(testSender, 5, buildSteadySeries(otherAgent, 1, 65, 75)), [2]string{marked, complete}, 10_000},
 		"known agent address": {sendFrom(otherSender, 5, buildSteadySeries(testAgent, 130, 65, 75)), [2]string{marked, complete}, 10_000},
 		"rate of 0": {
-			sendFrom(otherSender, 5, generateSeries(otherAgent, 1, 65, 75, 1, repeatSamples(sample{Frame: testFrame}.Encode()))), [2]string{"cccccmmc", complete}, 0,
+			sendFrom(otherSender, 5, generateSeries(otherAgent, 1, 65, 75, 1, repeatSamples(sample{Frame: testFrame}.Encode()))), [2]string{"cccccuuc", complete}, 0,
 		},
 		"high rate": {
 			sendFrom(otherSender, 5, generateSeries(otherAgent, 1, 65, 75, 1, repeatSamples(sample{Rate: 1 << 20, Frame: testFrame}.Encode()))), [2]string{marked, complete}, 5 << 20,
@@ -167,7 +167,7 @@ func TestUnknownSenderAltersNoCount(t *testing.T) {
 			assertEpochs(t, name, totals, test.expected[index], 20_000)
 			for _, total := range totals {
 				// The loss holds what the sender has stated.
-				isBounded := total.Missing != "" || total.LostPackets == 0 || total.LostPackets >= test.statedPackets && total.LostPackets <= 3*test.statedPackets
+				isBounded := total.IsLossUnbounded || total.LostPackets == 0 || total.LostPackets >= test.statedPackets && total.LostPackets <= 3*test.statedPackets
 				if total.PacketCount != 20_000 || !isBounded {
 					t.Errorf("%s: totals are %+v, expected 20000 packets and any loss to be 1 to 3 times %d", name, total, test.statedPackets)
 				}
@@ -195,10 +195,10 @@ func TestOnlyOperatorForgetsDeadExporter(t *testing.T) {
 		}
 	}
 	runEdge("exporter dies", config, "c"+strings.Repeat("d", epochCount-1), healthy, buildSteadySeries(otherAgent, 1, 0, 14))
-	runEdge("edge restarts", config, strings.Repeat("m", 10), healthy)
+	runEdge("edge restarts", config, strings.Repeat("d", 10), healthy)
 	listed := listExporter(ExporterConfig{})
 	listed.DataDirectory = config.DataDirectory
-	runEdge("list omits it", listed, "dc", healthy)
+	runEdge("list omits it", listed, "uc", healthy)
 	runEdge("it stays forgotten", config, "dc", healthy)
 }
 
@@ -227,20 +227,20 @@ func TestDamagedRosterMakesEpochsMissing(t *testing.T) {
 }
 
 // The second exporter has 400,000 packets in each epoch, and the first 20,000.
-func TestUnmeasuredExporterIsMissingOrBounded(t *testing.T) {
+func TestUnmeasuredExporterIsUnboundedOrBounded(t *testing.T) {
 	sendCounters := func(i uint32) [][]byte { return [][]byte{buildCounters(1, 400_000*i, 0, 0)} }
 	for name, test := range map[string]struct {
 		second    ExporterConfig
 		datagrams []timedDatagram
 		expected  string
 	}{
-		"never sends":        {ExporterConfig{}, nil, "mmmm"},
-		"no counters":        {ExporterConfig{}, generateSeries(otherAgent, 1, 0, 41, 10, repeatSamples(emptyCounters)), "mmmm"},
-		"interface counters": {ExporterConfig{}, generateSeries(otherAgent, 1, 0, 41, 10, sendCounters), "mddd"},
-		"ignored counters":   {ExporterConfig{IgnoresCounters: true}, generateSeries(otherAgent, 1, 0, 41, 10, sendCounters), "mmmm"},
-		"unnamed interface":  {ExporterConfig{Interfaces: []uint32{7}}, buildSteadySeries(otherAgent, 1, 0, 41), "mmmm"},
-		"starts late":        {ExporterConfig{}, generateSeries(otherAgent, 1, 35, 41, 0.025, repeatSamples(testSample)), "mmmd"},
-		"starts at the end":  {ExporterConfig{}, generateSeries(otherAgent, 1, 39.9, 41, 0.025, repeatSamples(testSample)), "mmmm"},
+		"never sends":        {ExporterConfig{}, nil, "uuuu"},
+		"no counters":        {ExporterConfig{}, generateSeries(otherAgent, 1, 0, 41, 10, repeatSamples(emptyCounters)), "uuuu"},
+		"interface counters": {ExporterConfig{}, generateSeries(otherAgent, 1, 0, 41, 10, sendCounters), "uddd"},
+		"ignored counters":   {ExporterConfig{IgnoresCounters: true}, generateSeries(otherAgent, 1, 0, 41, 10, sendCounters), "uuuu"},
+		"unnamed interface":  {ExporterConfig{Interfaces: []uint32{7}}, buildSteadySeries(otherAgent, 1, 0, 41), "uuuu"},
+		"starts late":        {ExporterConfig{}, generateSeries(otherAgent, 1, 35, 41, 0.025, repeatSamples(testSample)), "uuuu"},
+		"starts at the end":  {ExporterConfig{}, generateSeries(otherAgent, 1, 39.9, 41, 0.025, repeatSamples(testSample)), "uuuu"},
 	} {
 		config := listExporter(ExporterConfig{})
 		test.second.Address = parseRange(otherAgent)
@@ -250,7 +250,7 @@ func TestUnmeasuredExporterIsMissingOrBounded(t *testing.T) {
 			t.Errorf("%s: epochs are %s, expected %s", name, actual, test.expected)
 		}
 		for epoch, actual := range totals {
-			if actual.Missing == "" && actual.PacketCount+actual.LostPackets < 420_000 {
+			if actual.PacketCount < 20_000 || !actual.IsLossUnbounded && actual.PacketCount+actual.LostPackets < 420_000 {
 				t.Errorf("%s: epoch %d has %+v, expected bounds that hold 420000 packets", name, epoch, actual)
 			}
 		}

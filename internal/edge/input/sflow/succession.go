@@ -44,7 +44,7 @@ func (r *Receiver) replacePredecessors(epoch traffic.Epoch, now time.Time) {
 		s, skippedCount := predecessor.activity.MeasureSilence(), e.firstSequence-predecessor.sequence.highest-1
 		if elapsed := measureUptime(predecessor.uptime, e.firstUptime); int32(skippedCount) > 0 && elapsed > 0 && elapsed < telemetry.MaxEvidenceDelay {
 			e.gaps.Add(telemetry.Gap{MissingCount: skippedCount, StartTime: e.learnedTime, EndTime: e.learnedTime}, telemetry.MaxGapCount)
-			r.amendments.AmendSince(s.Start, r.findMaxUnprovedSilence(predecessor), epoch)
+			r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, epoch)
 		}
 		if r.addInterruption(predecessor, s, e.learnedTime); s.PacketRate == 0 && predecessor.isSilent {
 			r.findLoss(traffic.EpochAt(e.learnedTime)).lateStarts[e] = e.learnedTime

@@ -25,10 +25,5 @@ func (h *Heartbeat) Observe(now time.Time, isHeartbeat, isConsecutive bool) {
 	h.lastTime = now
 }
 
-// IsOverdue reports whether a stream that has been silent for duration is dead. defaultTimeout applies while Interval is unknown.
-func (h *Heartbeat) IsOverdue(duration, defaultTimeout time.Duration) bool {
-	if h.Interval == 0 {
-		return duration > defaultTimeout
-	}
-	return duration > GapFactor*h.Interval
-}
+// IsOverdue reports whether a silence of duration has missed two heartbeats. It is true while Interval is unknown.
+func (h *Heartbeat) IsOverdue(duration time.Duration) bool { return duration > GapFactor*h.Interval }
