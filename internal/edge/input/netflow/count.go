@@ -274,6 +274,9 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 			m.addLoss(causeNoAddresses, 0, 1)
 		}
 	}
+	if keys.DstPort == traffic.None && h.packetCount > 1 {
+		m.addUndecided(&keys, h.packetCount-1)
+	}
 	// A sample holds a count of 32 bits.
 	for packetCount > math.MaxUint32 {
 		partBytes := uint64(float64(byteCount) / float64(packetCount) * (1 << 31))
@@ -282,6 +285,16 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 	}
 	recorder.AddHeader(&keys, uint32(packetCount), byteCount)
 	return counted
+}
+
+// addUndecided adds sampleCount ambiguous samples if the absent port of keys would decide their customer.
+// The recorder adds only one for each record.
+func (m *messageReader) addUndecided(keys *packet.Header, sampleCount uint64) {
+	getService := func(int) (uint32, uint16) { return traffic.None, keys.Protocol }
+	if m.recorder.Settings().Customers.LookupBatch([]traffic.Address{keys.Destination}, getService, []uint32{0}) > 0 {
+		m.recorder.LostSamples += sampleCount
+		m.recorder.AmbiguousSamples += sampleCount
+	}
 }
 
 // readHeader sets keys to the fields of h. It reports whether they lack one that the packets have.
@@ -298,6 +311,9 @@ func (m *messageReader) readHeader(t *template, h *half, keys *packet.Header) (i
 		// The record's own fields supply the ports, unless they are of another layer of a tunnel.
 		var stated packet.Header
 		if keys.DstPort != 0 || r.readKeys(&stated, t.hasIPv6First, isReversed) || keys.Destination.Family != 0 && (keys.LacksAddresses() || keys.Destination != stated.Destination) {
+			return true
+		}
+		if stated.DstPort == traffic.None && traffic.HasPorts(uint8(r.readUint(slotProtocol))) {
 			return true
 		}
 		stated.TTL = cmp.Or(stated.TTL, keys.TTL)

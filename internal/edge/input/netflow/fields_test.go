@@ -3,9 +3,12 @@ package netflow
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -45,6 +48,24 @@ func TestPortsOfEachProtocol(t *testing.T) {
 	expected := map[int]inputtest.Counts{53: {Packets: 1, Bytes: 114}, 443: {Packets: 1, Bytes: 114}}
 	if actual := inputtest.CountPorts(b.assertEpoch("complete", 2)); !maps.Equal(actual, expected) {
 		t.Errorf("counts are %v, expected %v", actual, expected)
+	}
+}
+
+// The port decides between two customers, and each record has 1,000 packets without one.
+func TestFlowWithoutPortsIsAmbiguousInAllItsPackets(t *testing.T) {
+	customers, err := customer.ReadCSV(strings.NewReader("prefix,customer,port,protocol\n"+service+"/32,Bolt,,\n"+service+"/32,Echo,443,udp\n"), nil)
+	testkit.RequireNoError(t, err)
+	fragments := newFlow(0, 1000)
+	fragments[3] = newField(7, 2, 0)
+	for name, record := range map[string]inputtest.FlowRecord{"later fragments": fragments, "no port fields": slices.Delete(newFlow(0, 1000), 3, 5)} {
+		b := newBench(t, flows)
+		settings := inputtest.NewSettings(firstEpoch, 1)
+		settings.Customers = customers
+		b.recorder.Reset(settings, 1)
+		b.send(buildDatagram(10, 0, buildSets(10, 256, 0, record)))
+		if m := b.assertEpoch("complete", 1000); m.AmbiguousSamples != 1000 {
+			t.Errorf("%s: %d samples are ambiguous, expected 1000", name, m.AmbiguousSamples)
+		}
 	}
 }
 

@@ -65,6 +65,7 @@ func (r *record) isNotIP() bool {
 
 // readKeys sets h to the fields of a flow record, with the two ends exchanged if isReversed is set.
 // It reports whether the record lacks its addresses, or the protocol or port that it should have.
+// Exporters state 0 for both ports of the fragments after the first, which have neither ports nor TCP flags.
 func (r *record) readKeys(h *packet.Header, hasIPv6First, isReversed bool) (isIncomplete bool) {
 	*h = packet.Header{}
 	source, destination, protocol := slotSourceIPv4, slotDestinationIPv4, uint8(r.readUint(slotProtocol))
@@ -104,17 +105,21 @@ func (r *record) readKeys(h *packet.Header, hasIPv6First, isReversed bool) (isIn
 		return true
 	}
 	h.Protocol = traffic.EncodeOctet(protocol)
-	if protocol == traffic.ProtocolTCP {
-		h.TCPFlags = traffic.EncodeOctet(uint8(r.readUint(slotTCPFlags)))
-	}
 	// The port fields of other protocols hold anything, such as an ICMP type.
 	if !traffic.HasPorts(protocol) {
 		return false
 	}
+	from, to := uint16(r.readUint(sourcePort)), uint16(r.readUint(destinationPort))
+	if isLaterFragment := from|to == 0 && r.has(destinationPort); isLaterFragment {
+		return false
+	}
+	if protocol == traffic.ProtocolTCP {
+		h.TCPFlags = traffic.EncodeOctet(uint8(r.readUint(slotTCPFlags)))
+	}
 	if !r.has(destinationPort) {
 		return true
 	}
-	h.SrcPort, h.DstPort = traffic.EncodePort(uint16(r.readUint(sourcePort))), traffic.EncodePort(uint16(r.readUint(destinationPort)))
+	h.SrcPort, h.DstPort = traffic.EncodePort(from), traffic.EncodePort(to)
 	return false
 }
 

@@ -129,6 +129,14 @@ func TestIPRecordGivesSameFieldsAsHeader(t *testing.T) {
 	}
 }
 
+func TestIPRecordOfALaterFragmentHasNoPorts(t *testing.T) {
+	var records packetRecords
+	err := records.decodeRecord(3, encodeWords(40, 6, 0xc0000201, 0xc6336401, 0, 0, 0, 0))
+	if actual := records.buildHeader(); err != nil || actual.SrcPort != traffic.None || actual.DstPort != traffic.None || actual.TCPFlags != traffic.None {
+		t.Errorf("fields are %+v, %v, expected no ports and no flags", actual, err)
+	}
+}
+
 func TestUncountableTrafficIsLoss(t *testing.T) {
 	complete := buildDatagram(2, testSample, testSample)
 	for length := range complete {

@@ -179,10 +179,11 @@ func (r *packetRecords) buildHeader() packet.Header {
 	destination, _ := netip.AddrFromSlice(r.ip.DstIP)
 	protocol := uint8(r.ip.Protocol)
 	header := packet.Header{SrcPrefix: traffic.EncodePrefix(source), Destination: traffic.AddressFrom(destination), Protocol: traffic.EncodeOctet(protocol)}
-	if traffic.HasPorts(protocol) {
-		header.SrcPort = traffic.EncodePort(uint16(r.ip.SrcPort))
-		header.DstPort = traffic.EncodePort(uint16(r.ip.DstPort))
+	// The agent's record has 0 for both ports of a later fragment.
+	if !traffic.HasPorts(protocol) || r.ip.SrcPort|r.ip.DstPort == 0 {
+		return header
 	}
+	header.SrcPort, header.DstPort = traffic.EncodePort(uint16(r.ip.SrcPort)), traffic.EncodePort(uint16(r.ip.DstPort))
 	if protocol == traffic.ProtocolTCP {
 		header.TCPFlags = traffic.EncodeOctet(uint8(r.ip.TcpFlags))
 	}
