@@ -161,6 +161,9 @@ func (run *ModelRun) Check(t *testing.T, startEdge func() ModelEdge) {
 				if d.Payload != nil {
 					_ = edge.Record(&recorders[traffic.EpochAt(d.Time)%2], d.Payload, d.Sender, d.Time) // Finish reports it.
 				}
+				if edge.IsSaveDue(d.Time) {
+					testkit.RequireNoError(t, edge.SaveStateWithin(time.Hour))
+				}
 			}
 			if now.Sub(epoch.End()) >= telemetry.ConfirmationTimeout || !edge.AwaitsConfirmation(epoch, now) {
 				break

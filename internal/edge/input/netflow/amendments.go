@@ -79,20 +79,24 @@ func (r *Receiver) amendGaps(e *exporter, unfinished traffic.Epoch) {
 }
 
 // updateCheckpoints records which domains of e have yet to confirm a finished epoch.
-func (r *Receiver) updateCheckpoints(e *exporter, isStopping bool) {
+func (r *Receiver) updateCheckpoints(e *exporter) {
 	for _, d := range e.domains {
-		if own := &d.sequence.chosen().counters[0]; !own.firstTime.IsZero() && d.mayHaveTraffic() && d.checkpoint.Update(own.next, own.latestTime, r.unfinishedEpoch, isStopping) {
+		if own := &d.sequence.chosen().counters[0]; !own.firstTime.IsZero() && d.mayHaveTraffic() && r.confirmations.Update(&d.checkpoint, own.next, own.latestTime) {
 			r.isStateChanged = true
 		}
 	}
 }
 
-// compareCheckpoint amends the epochs that the edge's previous run left unconfirmed, unless m directly follows its last datagram.
+// compareCheckpoint clears the checkpoint that m directly follows. Otherwise it amends the epochs that the edge's previous run left unconfirmed.
 func (m *messageReader) compareCheckpoint() {
-	c := m.domain.sequence.chosen()
-	if own := c.selectCounter(&m.header); own == &c.counters[0] && own.firstTime.IsZero() {
-		if start, _ := c.numbering.locate(m.header.sequence, m.usage); start != m.domain.checkpoint.Next {
-			m.amendOutage(m.domain.checkpoint.Time)
-		}
+	c, checkpoint := m.domain.sequence.chosen(), &m.domain.checkpoint
+	own := c.selectCounter(&m.header)
+	if checkpoint.Time.IsZero() || own != &c.counters[0] {
+		return
+	}
+	if start, _ := c.numbering.locate(m.header.sequence, m.usage); !own.firstTime.IsZero() {
+		m.isStateChanged = m.confirmations.Confirm(checkpoint, start) || m.isStateChanged
+	} else if start != checkpoint.Next {
+		m.amendOutage(checkpoint.Time)
 	}
 }

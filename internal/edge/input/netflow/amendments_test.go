@@ -34,6 +34,7 @@ func TestGapOfAQuietDomainAmendsTheEpochsSinceItsPreviousDatagram(t *testing.T) 
 	b.assertEpoch("sequence_gap", 0)
 	b.assertAmendments(1, 3)
 
+	b.send(cards.buildDatagram(1)) // It confirms the last epoch.
 	testkit.RequireNoError(t, b.receiver.SaveStateWithin(1<<62))
 	// A backup from before the amendment can be restored for as long as history has its epochs.
 	b = startBench(t, config, firstEpoch+397*traffic.EpochsPerDay)
@@ -165,6 +166,28 @@ func TestFirstDatagramAfterARestartOfTheEdgeConfirmsOrAmends(t *testing.T) {
 		b.assertEpoch("complete", 0)
 		testkit.RequireNoError(t, b.receiver.SaveStateWithin(time.Hour))
 		b = startBench(t, config, firstEpoch+2)
+		b.send(cards.buildDatagram(1))
+		b.assertAmendments(0, expectedEnd)
+	}
+}
+
+// The last datagram of epoch 0 arrives 0.1 s before its end, and the edge crashes before or after the next one.
+func TestCrashAmendsOnlyAnEpochThatIsUnconfirmed(t *testing.T) {
+	for isConfirmed, expectedEnd := range map[bool]traffic.Epoch{false: 1, true: 0} {
+		config, cards := newBench(t, packets).receiver.config, lineCards{}
+		config.DataDirectory = t.TempDir()
+		b := startBench(t, config, firstEpoch)
+		b.send(cards.buildDatagram(1))
+		b.assertEpoch("complete", 100)
+		testkit.RequireNoError(t, b.receiver.SaveStateWithin(time.Hour))
+		if b.now = firstEpoch.End(); isConfirmed {
+			b.send(cards.buildDatagram(1))
+		}
+		if b.receiver.IsSaveDue(b.now) {
+			testkit.RequireNoError(t, b.receiver.SaveStateWithin(time.Hour))
+		}
+		cards[1] += 50
+		b = startBench(t, config, firstEpoch+1)
 		b.send(cards.buildDatagram(1))
 		b.assertAmendments(0, expectedEnd)
 	}

@@ -22,6 +22,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	})
 	r.amendments.Prune(measurement.Epoch)
 	r.unfinishedEpoch = measurement.Epoch + 1
+	r.confirmations.Reset(r.unfinishedEpoch)
 	measurement.MaxDelaySeconds = uint8(r.config.FindMaxDelay() / time.Second)
 	if err := r.loadError; err != nil {
 		telemetry.MarkMissing(measurement, traffic.ReasonDeadInput)
@@ -47,7 +48,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 			e.addDatagramLoss(state, measurement.Epoch, rate)
 		}
 		r.amendGaps(e, measurement.Epoch)
-		r.updateCheckpoints(e, false)
+		r.updateCheckpoints(e)
 		r.expireState(e, now)
 		r.expireAnnouncements(e, now)
 		e.expireFormerRates(measurement.Epoch.End())

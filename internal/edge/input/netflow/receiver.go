@@ -30,8 +30,9 @@ type Receiver struct {
 	stateBytes int
 	digests    telemetry.DigestHistory
 	// epochs holds those that are not finished.
-	epochs     map[traffic.Epoch]*epochState
-	amendments *telemetry.Amendments
+	epochs        map[traffic.Epoch]*epochState
+	amendments    *telemetry.Amendments
+	confirmations telemetry.Confirmations
 	// unfinishedEpoch follows the last finished one.
 	unfinishedEpoch traffic.Epoch
 	storage

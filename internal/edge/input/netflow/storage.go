@@ -153,6 +153,9 @@ func (r *Receiver) listExporters() []storedExporter {
 	return entries
 }
 
+// IsSaveDue implements telemetry.Receiver.
+func (r *Receiver) IsSaveDue(now time.Time) bool { return r.confirmations.IsSaveDue(now) }
+
 // SaveStateWithin implements telemetry.Receiver. While an earlier write continues, it returns at once.
 func (r *Receiver) SaveStateWithin(timeout time.Duration) (err error) {
 	if r.runningWrite != nil {
@@ -168,9 +171,10 @@ func (r *Receiver) SaveStateWithin(timeout time.Duration) (err error) {
 
 // SaveState implements telemetry.Receiver.
 func (r *Receiver) SaveState() error {
+	r.confirmations.Reset(r.unfinishedEpoch)
 	for _, e := range r.exporters {
 		r.amendGaps(e, r.unfinishedEpoch)
-		r.updateCheckpoints(e, true)
+		r.updateCheckpoints(e)
 	}
 	if r.runningWrite != nil {
 		_ = r.awaitWrite(nil) // The next write repeats it.

@@ -41,7 +41,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	if !r.IsVerbatim {
 		r.replacePredecessors(measurement.Epoch, now)
 	}
-	r.confirmExporters(measurement.Epoch, measurement.Epoch+1, false)
+	r.confirmExporters(measurement.Epoch, measurement.Epoch+1)
 	r.addDatagramLoss(loss, measurement.Epoch)
 	r.addSourceLoss(loss, measurement.Epoch.End())
 	r.addExclusionLoss(loss, measurement.Epoch.End())
@@ -64,8 +64,9 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 }
 
 // confirmExporters amends the gaps in the epochs before amendedEnd, and records which exporters have yet to confirm an epoch before unfinished.
-func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch, isStopping bool) {
+func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch) {
 	r.unfinishedEpoch = unfinished
+	r.confirmations.Reset(unfinished)
 	var sampleCount uint64
 	for _, e := range r.exporters {
 		sampleCount += e.gaps.CountUnamended(amendedEnd) * uint64(max(e.datagramSamples.Get(), 1))
@@ -77,7 +78,7 @@ func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch, isStop
 	}
 	for _, e := range r.exporters {
 		e.gaps.Amend(amendments, r.config.SilenceTimeout, amendedEnd)
-		if e.sequence.isStarted && e.checkpoint.Update(e.sequence.highest+1, e.sequenceTime, unfinished, isStopping) {
+		if e.sequence.isStarted && r.confirmations.Update(&e.checkpoint, e.sequence.highest+1, e.sequenceTime) {
 			r.isEvidenceChanged = true
 		}
 	}

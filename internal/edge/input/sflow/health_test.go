@@ -304,18 +304,30 @@ func TestLossThatEveryBoundAllowsForAmendsNothing(t *testing.T) {
 	assertAmendments(t, receiver, 0, 0)
 }
 
-// The edge crashes in epoch 2, and its next run begins with a datagram that does not follow the last one of epoch 1.
-func TestCrashAmendsOnlyAnEpochThatEndedInSilence(t *testing.T) {
-	for interval, expectedEnd := range map[float64]traffic.Epoch{0.5: 1, 10: 2} {
+// The edge crashes in epoch 2, before or after the datagram that confirms epoch 1. Its next run begins with a much later one.
+func TestCrashAmendsOnlyAnEpochThatIsUnconfirmed(t *testing.T) {
+	for _, test := range []struct {
+		interval    float64
+		sequences   []uint32
+		expectedEnd traffic.Epoch
+	}{{10, nil, 2}, {0.5, nil, 2}, {0.5, []uint32{31}, 1}, {0.5, []uint32{32, 33}, 2}} {
 		config := Config{DataDirectory: t.TempDir()}
 		receiver := newTestReceiver(config)
-		replayEpochs(receiver, 2, buildSeries(1, 5, 20, interval, testSample))
+		replayEpochs(receiver, 2, buildSeries(1, 5, 20, test.interval, testSample))
 		testkit.RequireNoError(t, receiver.SaveStateWithin(time.Hour))
+		recorder := new(meter.Recorder)
+		recorder.Reset(inputtest.NewSettings(2, 1), 1)
+		for _, sequence := range test.sequences {
+			testkit.RequireNoError(t, receiver.Record(recorder, buildDatagram(sequence, testSample), testSender, convertSeconds(20.1)))
+		}
+		if receiver.IsSaveDue(convertSeconds(20.1)) {
+			testkit.RequireNoError(t, receiver.SaveStateWithin(time.Hour))
+		}
 		restarted := newTestReceiver(config)
 		restarted.loadExporters()
-		_, err := measureEpoch(restarted, 2, 1, buildDatagram(50, testSample))
+		_, err := measureEpoch(restarted, 2, 1, buildDatagram(90, testSample))
 		testkit.RequireNoError(t, err)
-		assertAmendments(t, restarted, 1, expectedEnd)
+		assertAmendments(t, restarted, 1, test.expectedEnd)
 	}
 }
 

@@ -53,6 +53,7 @@ type Receiver struct {
 	// unfinishedEpoch follows the last finished one.
 	unfinishedEpoch traffic.Epoch
 	amendments      *telemetry.Amendments
+	confirmations   telemetry.Confirmations
 	// isEvidenceReadOnly is set in the second direction, which has the same storedEvidence as the first.
 	isEvidenceChanged, isEvidenceReadOnly bool
 
@@ -150,6 +151,9 @@ func (r *Receiver) Record(recorder *meter.Recorder, payload []byte, sender netip
 	isConsecutive := !arrival.isFirst && arrival.skippedCount == 0
 	e.heartbeat.Observe(now, len(g.counterSamples) > 0, isConsecutive)
 	e.activity.Observe(now, reader.selectedCount, reader.selectedPackets, isConsecutive)
+	if isConsecutive && r.confirmations.Confirm(&e.checkpoint, g.sequence) {
+		r.isEvidenceChanged = true
+	}
 	return err
 }
 

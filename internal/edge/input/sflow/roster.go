@@ -186,9 +186,12 @@ type rosterWrite struct {
 	err                                     error
 }
 
+// IsSaveDue implements telemetry.Receiver.
+func (r *Receiver) IsSaveDue(now time.Time) bool { return r.confirmations.IsSaveDue(now) }
+
 // SaveState stores the exporters if they have changed. After an error, the next call tries again.
 func (r *Receiver) SaveState() error {
-	r.confirmExporters(r.unfinishedEpoch, r.unfinishedEpoch, true)
+	r.confirmExporters(r.unfinishedEpoch, r.unfinishedEpoch)
 	if r.runningWrite != nil {
 		_ = r.finishWrite(<-r.runningWrite) // The next write repeats it.
 	}

@@ -45,14 +45,55 @@ type Checkpoint struct {
 	Time time.Time `json:"time"`
 }
 
-// Update takes the stream's latest datagram and the first epoch that is not finished. It reports whether c has changed.
-// Unless the edge stops, a datagram from the epoch's last second confirms it: its successor is usually about to
-// arrive, so a checkpoint would cost a write in each epoch, and an amendment after each crash.
-func (c *Checkpoint) Update(next uint32, arrival time.Time, unfinished traffic.Epoch, isStopping bool) (isChanged bool) {
+// Confirmations tells when to store the checkpoints again after a seal. Most streams confirm an epoch within a
+// second, and a checkpoint that outlasted that would amend a healthy epoch after each crash.
+type Confirmations struct {
+	// pendingCount is the number of checkpoints from the last SequenceTimeout of the epoch that ends at epochEnd.
+	pendingCount int
+	epochEnd     time.Time
+	// hasConfirmed is set once a checkpoint has been cleared, and isSaved once IsSaveDue has returned true.
+	hasConfirmed, isSaved bool
+}
+
+// Reset precedes the calls of Update for every stream. unfinished is the first epoch that is not finished.
+func (c *Confirmations) Reset(unfinished traffic.Epoch) {
+	*c = Confirmations{epochEnd: unfinished.Start()}
+}
+
+// Update sets the checkpoint of a stream whose latest datagram arrived at arrival, and reports whether it has changed.
+func (c *Confirmations) Update(checkpoint *Checkpoint, next uint32, arrival time.Time) (isChanged bool) {
 	var updated Checkpoint
-	if silence := unfinished.Start().Sub(arrival); silence > SequenceTimeout || silence > 0 && isStopping {
-		updated = Checkpoint{next, arrival}
+	if arrival.Before(c.epochEnd) {
+		if updated = (Checkpoint{next, arrival}); c.isPending(updated) {
+			c.pendingCount++
+		}
 	}
-	isChanged, *c = *c != updated, updated
+	isChanged, *checkpoint = *checkpoint != updated, updated
 	return isChanged
+}
+
+func (c *Confirmations) isPending(checkpoint Checkpoint) bool {
+	return c.epochEnd.Sub(checkpoint.Time) <= SequenceTimeout
+}
+
+// Confirm clears checkpoint if a datagram that starts with the number first directly follows it, and reports whether it did.
+func (c *Confirmations) Confirm(checkpoint *Checkpoint, first uint32) bool {
+	if checkpoint.Next != first || checkpoint.Time.IsZero() {
+		return false
+	}
+	if c.isPending(*checkpoint) {
+		c.pendingCount--
+		c.hasConfirmed = true
+	}
+	*checkpoint = Checkpoint{}
+	return true
+}
+
+// IsSaveDue returns true at most once after each Reset: when the pending checkpoints are confirmed, or the others are overdue.
+func (c *Confirmations) IsSaveDue(now time.Time) bool {
+	if !c.hasConfirmed || c.isSaved || c.pendingCount > 0 && now.Sub(c.epochEnd) < SequenceTimeout {
+		return false
+	}
+	c.isSaved = true
+	return true
 }

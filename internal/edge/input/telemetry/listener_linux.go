@@ -34,6 +34,8 @@ type Receiver interface {
 	RecordOverflow(epoch traffic.Epoch, datagramCount uint32)
 	// Finish adds an epoch's loss to its measurement. The error names the causes of a Missing or degraded epoch.
 	Finish(measurement *meter.Measurement, now time.Time) error
+	// IsSaveDue reports whether the datagrams until now have outdated the checkpoints that the last seal stored.
+	IsSaveDue(now time.Time) bool
 	// SaveStateWithin stores what must survive a restart, if that has changed. A write that exceeds timeout continues.
 	SaveStateWithin(timeout time.Duration) error
 	// SaveState waits for the write.
@@ -97,6 +99,9 @@ func NewListener[R Receiver](config ListenerConfig, newReceiver func(traffic.Dir
 				recorder.ArrivalTime = arrival.UnixNano()
 				err = cmp.Or(l.Receiver.Record(recorder, payload, sender, arrival), err)
 				l.worker.End()
+			}
+			if l.Receiver.IsSaveDue(arrival) {
+				_ = l.Receiver.SaveStateWithin(0) // The write continues, and the next seal repeats one that fails.
 			}
 		}
 		if err != nil {
