@@ -14,20 +14,62 @@ func (r *Receiver) isCounted(e *exporter) bool {
 	return slices.ContainsFunc(cmp.Or(r.config.Direction, traffic.IngressOnly).List(), e.config.mayObserve)
 }
 
-// amendChange amends the epochs before that of now in which e may have changed a rate or a template.
-// confirmedTime is the last at which it had not, or zero if that is unknown.
-func (r *Receiver) amendChange(e *exporter, confirmedTime, now time.Time) {
-	if earliest := now.Add(-telemetry.MaxEvidenceDelay); confirmedTime.Before(earliest) {
-		confirmedTime = earliest
-	}
-	if r.isCounted(e) {
-		r.amendments.AmendSince(confirmedTime, telemetry.MaxEvidenceDelay, traffic.EpochAt(now))
+const (
+	// minChangeDelay is how long any exporter is taken to need to reveal a change.
+	minChangeDelay = time.Hour
+	maxChangeCount = 16
+)
+
+// change is the evidence, from RevealTime, that the counts from Start to End may have had another rate or template.
+// Start is zero if it is unknown. Its fields are stored.
+type change struct {
+	Start      time.Time `json:"start,omitzero"`
+	End        time.Time `json:"end"`
+	RevealTime time.Time `json:"reveal_time"`
+}
+
+// amendChange amends the epochs of c before that of c.End. An exporter reveals a change within its refresh
+// interval, which a first announcement does not show, so c is kept until that is known.
+func (r *Receiver) amendChange(e *exporter, c change) {
+	if r.isCounted(e) && !r.applyChange(e, c) {
+		e.changes, r.isStateChanged = append(slices.Clone(e.changes[max(len(e.changes)+1-maxChangeCount, 0):]), c), true
 	}
 }
 
-// amendSince is amendChange for the change that m reveals.
+// applyChange amends what the refresh interval of e allows c to concern, and reports whether that was all of c.
+func (r *Receiver) applyChange(e *exporter, c change) (isComplete bool) {
+	start := findLater(c.Start, c.RevealTime.Add(-max(minChangeDelay, telemetry.GapFactor*e.findRefreshInterval())))
+	r.amendments.AmendSince(start, c.End.Sub(start), traffic.EpochAt(c.End))
+	return start.Equal(c.Start)
+}
+
+// extendChanges applies the changes of e with the refresh interval that it has shown until now.
+func (r *Receiver) extendChanges(e *exporter, now time.Time) {
+	e.changes = slices.DeleteFunc(slices.Clone(e.changes), func(c change) bool {
+		return r.applyChange(e, c) || now.Sub(c.RevealTime) > telemetry.GapFactor*telemetry.MaxEvidenceDelay
+	})
+}
+
+// findRefreshInterval returns the longest interval of the templates and announcements of e. One above
+// MaxEvidenceDelay is taken to be the time between two changes of its configuration.
+func (e *exporter) findRefreshInterval() (longest time.Duration) {
+	include := func(interval time.Duration) {
+		if interval <= telemetry.MaxEvidenceDelay+time.Minute {
+			longest = max(longest, interval)
+		}
+	}
+	for _, a := range e.rates.announcements {
+		include(a.Interval)
+	}
+	for _, d := range e.domains {
+		include(d.Heartbeat.Interval)
+	}
+	return longest
+}
+
+// amendSince is amendChange for the change that m reveals. confirmedTime is the last at which it had not happened, or zero.
 func (m *messageReader) amendSince(confirmedTime time.Time) {
-	m.amendChange(m.exporter, confirmedTime, m.now)
+	m.amendChange(m.exporter, change{confirmedTime, m.now, m.now})
 }
 
 // amendOutage amends the earlier epochs since lastArrival, after which the domain of m may have lost any number of records.

@@ -145,6 +145,30 @@ func TestNewSamplerAmendsNothingAnHourAfterTheLastGuess(t *testing.T) {
 	b.assertAmendments(0, 0)
 }
 
+// The exporter announces a rate of 40 after 2 hours under a default_rate of 10, and the edge restarts after the first.
+// A short refresh interval shows that the sampler is new, and a long one that it may have had that rate throughout.
+func TestChangeAmendsAsFarAsTheRefreshIntervalReaches(t *testing.T) {
+	const epochCount = 720
+	for interval, expectedFirst := range map[uint32]traffic.Epoch{6: 360, 800: 0} {
+		config := newBench(t, modify(flows, func(c *ExporterConfig) { c.DefaultRate, c.HasFixedTemplates = 10, true })).receiver.config
+		config.DataDirectory = t.TempDir()
+		b := startBench(t, config, firstEpoch)
+		for index := range epochCount + interval + 1 {
+			if index == epochCount/2 {
+				testkit.RequireNoError(t, b.receiver.SaveState())
+				b = startBench(t, config, firstEpoch+epochCount/2)
+			}
+			sets := buildSets(10, 256, 0, newFlow(443, 1, newField(48, 1, 2)))
+			if index == epochCount || index == epochCount+interval {
+				sets = buildOptions(300, newField(48, 1, 2), newField(34, 4, 40))
+			}
+			b.send(buildDatagram(10, index, sets))
+			b.finishEpoch()
+		}
+		b.assertAmendments(expectedFirst, epochCount)
+	}
+}
+
 func TestGapAmendsADomainThatHasSentOnlyTemplates(t *testing.T) {
 	b, template := newBench(t, packets), newFlow(443, 1).BuildTemplateSet(9, 256, 0)
 	b.send(buildDatagram(9, 1, template))

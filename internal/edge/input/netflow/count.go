@@ -123,7 +123,7 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 	case counted.packetCount == 0:
 		return outcomeLost
 	case isAssumed:
-		e.assumed.add(counted, m.now)
+		m.addGuess(&e.assumed, counted)
 	case source != nil:
 		source.noteRecord(m, counted)
 		// The exporter's cache can hold packets from before a change, and a held record can precede it.

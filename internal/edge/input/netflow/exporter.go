@@ -45,6 +45,8 @@ type exporter struct {
 	// assumed has been counted at config.DefaultRate since the last new announcement of another rate.
 	assumed     guessedCounters
 	formerRates []formerRates
+	// changes may concern earlier epochs than they have amended. The slice is immutable.
+	changes []change
 	// interfaceNames is indexed by ifIndex, and recentNames by its remainder.
 	recentNames    [64]interfaceName
 	interfaceNames map[uint32]interfaceName

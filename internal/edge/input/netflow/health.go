@@ -51,6 +51,7 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 		r.updateCheckpoints(e)
 		r.expireState(e, now)
 		r.expireAnnouncements(e, now)
+		r.extendChanges(e, now)
 		e.expireFormerRates(measurement.Epoch.End())
 	}
 	r.metrics.silentExporters.Set(float64(silentCount))

@@ -16,17 +16,3 @@ func TestKnownBugPlausibleWrapOfAByteCounterIsComplete(t *testing.T) {
 		t.Errorf("totals are %+v: the wrap now shows, so make this a regression test and update the known issues", m.Totals)
 	}
 }
-
-// The exporter samples 1 in 40 throughout, but announces that only after 370 epochs under a default_rate of 10.
-func TestKnownBugRateThatIsAnnouncedAfterAnHourLeavesEarlierEpochsComplete(t *testing.T) {
-	const epochCount = 370
-	b := newBench(t, modify(flows, func(c *ExporterConfig) { c.DefaultRate = 10 }))
-	for sequence := range uint32(epochCount) {
-		b.send(buildDatagram(10, sequence, buildSets(10, 256, 0, newFlow(443, 1, newField(48, 1, 2)))))
-		b.assertEpoch("complete", 10)
-	}
-	b.send(buildDatagram(10, epochCount, buildOptions(300, newField(48, 1, 2), newField(34, 4, 40))))
-	if spans := b.receiver.amendments.Spans; len(spans) != 1 || spans[0].First <= firstEpoch {
-		t.Errorf("the amendments are %v, expected one span without epoch %d; if it has that, remove the known issue", spans, firstEpoch)
-	}
-}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivermark/sketchmon/internal/edge/input/telemetry"
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 var (
@@ -22,9 +22,9 @@ func (a *announcement) noteRecord(m *messageReader, counted counters) {
 		}
 	}
 	if a.Scope.Domain != m.lastQuery.Domain {
-		a.borrowedByOthers.add(counted, m.now)
+		m.addGuess(&a.BorrowedByOthers, counted)
 	} else if m.lastLookup.rank < rankSameID {
-		a.borrowedByOwn.add(counted, m.now)
+		m.addGuess(&a.BorrowedByOwn, counted)
 	}
 }
 
@@ -33,10 +33,10 @@ func (m *messageReader) doubtBorrowedRates(added *announcement) {
 	for _, a := range m.exporter.rates.announcements {
 		if a.Scope.Domain != added.Scope.Domain {
 			if a.Scope.Sampler|a.Scope.Selector == added.Scope.Sampler|added.Scope.Selector {
-				m.doubtGuess(&a.borrowedByOthers, a.Rate, added.Rate)
+				m.doubtGuess(&a.BorrowedByOthers, a.Rate, added.Rate)
 			}
 		} else if added.Scope.mayReplace(a.Scope, a.lastQuery) && !added.succeeds(a) {
-			m.doubtGuess(&a.borrowedByOwn, a.Rate, added.Rate)
+			m.doubtGuess(&a.BorrowedByOwn, a.Rate, added.Rate)
 		}
 		// Another options template may have replaced that of a, or a restart may have changed its scope.
 		isUsed, isDiscarded := a.unconfirmed.packetCount > 0, a.State == announcementDiscarded
@@ -56,17 +56,18 @@ func (a *announcement) succeeds(earlier *announcement) bool {
 // counters are packets and their bytes, before scaling.
 type counters struct{ packetCount, byteCount uint64 }
 
-// guessedCounters have been counted from firstTime to lastTime at a rate that was not announced for them.
+// guessedCounters have been counted from FirstTime to LastTime at a rate that was not announced for them. The times are stored.
 type guessedCounters struct {
 	counters
-	firstTime, lastTime time.Time
+	FirstTime time.Time `json:"first_time"`
+	LastTime  time.Time `json:"last_time"`
 }
 
-func (g *guessedCounters) add(counted counters, now time.Time) {
-	if g.counters.add(counted); g.firstTime.IsZero() {
-		g.firstTime = now
+func (m *messageReader) addGuess(guessed *guessedCounters, counted counters) {
+	if guessed.add(counted); guessed.FirstTime.IsZero() {
+		guessed.FirstTime, m.isStateChanged = m.now, true
 	}
-	g.lastTime = now
+	guessed.LastTime = m.now
 }
 
 // doubtGuess accounts for the announcement of announcedRate, which may apply to what was counted at guessedRate.
@@ -75,9 +76,13 @@ func (m *messageReader) doubtGuess(guessed *guessedCounters, guessedRate, announ
 	if guessedRate == announcedRate {
 		return
 	}
-	if guessed.packetCount > 0 && m.now.Sub(guessed.lastTime) <= telemetry.MaxEvidenceDelay {
+	switch {
+	case guessed.FirstTime.IsZero():
+	case m.now.Sub(guessed.LastTime) <= minChangeDelay:
 		m.addRateDoubt(guessed.counters, guessedRate, announcedRate)
-		m.amendSince(guessed.firstTime)
+		m.amendSince(guessed.FirstTime)
+	default:
+		m.amendChange(m.exporter, change{guessed.FirstTime, traffic.EpochAt(guessed.LastTime).End(), m.now})
 	}
 	*guessed = guessedCounters{}
 }
@@ -140,7 +145,7 @@ func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate u
 	isChanged, wasDiscarded := a.Rate != rate || a.Refusal != cause, a.State == announcementDiscarded
 	if wasDiscarded || a.State == announcementWithdrawn {
 		m.doubtGuess(&e.assumed, e.config.DefaultRate, rate)
-		a.borrowedByOwn, a.borrowedByOthers = guessedCounters{}, guessedCounters{}
+		a.BorrowedByOwn, a.BorrowedByOthers = guessedCounters{}, guessedCounters{}
 		m.doubtBorrowedRates(&announcement{Scope: a.Scope, Rate: rate})
 	}
 	if isChanged {
@@ -173,18 +178,18 @@ func (m *messageReader) announce(scope rateScope, optionsTemplate uint16, rate u
 }
 
 // addRateDoubt widens the bounds of traffic that is counted at countedRate, and may have been sampled at otherRate.
-func (m *messageReader) addRateDoubt(traffic counters, countedRate, otherRate uint32) {
-	if traffic.packetCount == 0 || otherRate == 0 || otherRate == countedRate {
+func (m *messageReader) addRateDoubt(counted counters, countedRate, otherRate uint32) {
+	if counted.packetCount == 0 || otherRate == 0 || otherRate == countedRate {
 		return
 	}
 	if otherRate > countedRate {
-		m.epoch.variance += float64(traffic.packetCount) * float64(otherRate) * float64(otherRate-1)
-		m.addLoss(causeRateChange, float64(traffic.packetCount)*float64(otherRate-countedRate), 1)
+		m.epoch.variance += float64(counted.packetCount) * float64(otherRate) * float64(otherRate-1)
+		m.addLoss(causeRateChange, float64(counted.packetCount)*float64(otherRate-countedRate), 1)
 		return
 	}
 	m.addLoss(causeRateChange, 0, 1)
-	m.epoch.excessPackets += float64(traffic.packetCount) * float64(countedRate-otherRate)
-	m.epoch.excessBytes += float64(traffic.byteCount) * float64(countedRate-otherRate)
+	m.epoch.excessPackets += float64(counted.packetCount) * float64(countedRate-otherRate)
+	m.epoch.excessBytes += float64(counted.byteCount) * float64(countedRate-otherRate)
 }
 
 // readOptions learns what an options record announces.

@@ -54,9 +54,10 @@ type announcement struct {
 	// lastQuery and useEpoch are the scope and the epoch of the last record that has taken Rate.
 	lastQuery rateScope
 	useEpoch  traffic.Epoch
-	// borrowedByOthers has been counted at Rate in other domains, and borrowedByOwn in its own for records that nothing
+	// BorrowedByOthers has been counted at Rate in other domains, and BorrowedByOwn in its own for records that nothing
 	// ties to it. A new announcement can show that they have another rate.
-	borrowedByOthers, borrowedByOwn guessedCounters
+	BorrowedByOthers guessedCounters `json:"borrowed_by_others,omitzero"`
+	BorrowedByOwn    guessedCounters `json:"borrowed_by_own,omitzero"`
 }
 
 type rateLookup struct {
@@ -129,7 +130,7 @@ func (e *exporter) discardAnnouncements(id domainID, stopTime time.Time) {
 		if a.Origin == id {
 			e.rates.setState(a, announcementDiscarded)
 			// A rate of the next run concerns only the time since the last refresh.
-			a.borrowedByOwn, a.borrowedByOthers = guessedCounters{}, guessedCounters{}
+			a.BorrowedByOwn, a.BorrowedByOthers = guessedCounters{}, guessedCounters{}
 		} else if origin := e.domains[a.Origin]; origin == nil || origin.restartTime.Before(stopTime) {
 			e.rates.setState(a, max(a.State, announcementDoubted))
 		}
@@ -167,7 +168,8 @@ func (r *Receiver) expireAnnouncements(e *exporter, now time.Time) {
 			continue
 		}
 		if next := e.rates.search(a.lastQuery, announcementDoubted); next.found == nil || next.err != nil || next.found.Rate != a.Rate {
-			r.amendChange(e, a.Time, min(a.useEpoch+1, traffic.EpochAt(now)).Start())
+			end := min(a.useEpoch+1, traffic.EpochAt(now)).Start()
+			r.amendChange(e, change{a.Time, end, end})
 			r.findEpoch(a.useEpoch).noteDoubtedRate(e.address)
 		}
 	}

@@ -54,8 +54,10 @@ type storedExporter struct {
 	Domains       []storedDomain `json:"domains,omitempty"`
 	Announcements []announcement `json:"announcements,omitempty"`
 	// Rates is nil in a file of a release that did not store them.
-	Rates       *declaredRates `json:"rates,omitempty"`
-	FormerRates []formerRates  `json:"former_rates,omitempty"`
+	Rates       *declaredRates  `json:"rates,omitempty"`
+	FormerRates []formerRates   `json:"former_rates,omitempty"`
+	Assumed     guessedCounters `json:"assumed,omitzero"`
+	Changes     []change        `json:"changes,omitempty"`
 }
 
 type storedDomain struct {
@@ -99,8 +101,10 @@ func (r *Receiver) loadState() {
 }
 
 func (r *Receiver) loadExporter(e *exporter, entry storedExporter) {
-	if e.formerRates = entry.FormerRates; entry.Rates != nil {
-		e.noteFormerRates(*entry.Rates)
+	if e.formerRates, e.changes = entry.FormerRates, entry.Changes; entry.Rates != nil {
+		if e.noteFormerRates(*entry.Rates); entry.Rates.Default == e.config.DefaultRate {
+			e.assumed = entry.Assumed
+		}
 	}
 	for _, stored := range entry.Domains {
 		if d := r.findDomain(e, stored.ID); d != nil {
@@ -129,6 +133,7 @@ func (r *Receiver) snapshotState() storedState {
 		entry := &stored.Exporters[index]
 		e := r.exporters[entry.Address]
 		entry.Rates, entry.FormerRates = new(e.config.listRates()), slices.Clone(e.formerRates)
+		entry.Assumed, entry.Changes = e.assumed, e.changes
 		for id, d := range e.domains {
 			added := storedDomain{ID: id, Latest: d.sequence.latest, InitMilliseconds: d.initMilliseconds, storedLiveness: d.storedLiveness}
 			added.Numbering, added.Checkpoint, added.PacketRate = d.sequence.chosen().numbering, d.checkpoint, d.measureSilence().PacketRate

@@ -27,6 +27,7 @@ func (r *Receiver) findPredecessor(e *exporter) (predecessor *exporter) {
 
 // replacePredecessors removes the exporters that have stopped before the end of epoch and have a successor.
 func (r *Receiver) replacePredecessors(epoch traffic.Epoch, now time.Time) {
+	const maxStall = time.Hour
 	for _, e := range slices.Clone(r.exporters) {
 		if !e.mayBeSuccessor || !e.learnedTime.Before(epoch.End()) {
 			continue
@@ -42,7 +43,7 @@ func (r *Receiver) replacePredecessors(epoch traffic.Epoch, now time.Time) {
 		}
 		// If both its numbers and its uptime continue, only a delay on the path has made it look like another exporter.
 		s, skippedCount := predecessor.activity.MeasureSilence(), e.firstSequence-predecessor.sequence.highest-1
-		if elapsed := measureUptime(predecessor.uptime, e.firstUptime); int32(skippedCount) > 0 && elapsed > 0 && elapsed < telemetry.MaxEvidenceDelay {
+		if elapsed := measureUptime(predecessor.uptime, e.firstUptime); int32(skippedCount) > 0 && elapsed > 0 && elapsed < maxStall {
 			e.gaps.Add(telemetry.Gap{MissingCount: skippedCount, StartTime: e.learnedTime, EndTime: e.learnedTime}, telemetry.MaxGapCount)
 			r.amendments.AmendSince(s.Start, r.config.SilenceTimeout, epoch)
 		}

@@ -10,8 +10,8 @@ import (
 const (
 	// amendmentLifetime is the longest retention of history. A restored backup can have epochs whose amendments it lacks.
 	amendmentLifetime = 397 * traffic.EpochsPerDay
-	// MaxEvidenceDelay is the longest that an exporter may take to reveal a new rate or template, or a source's lost samples.
-	MaxEvidenceDelay = time.Hour
+	// MaxEvidenceDelay is the longest interval of an exporter's templates, announcements or counter samples that is allowed for.
+	MaxEvidenceDelay = 24 * time.Hour
 )
 
 // Amendments are the epochs that later evidence has shown to be possibly wrong. The Receivers of all directions share them.
