@@ -223,8 +223,9 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 		return counters{}
 	}
 	packets, bytes := float64(h.packetCount)*float64(rate), float64(h.byteCount)*float64(rate)
-	hasWrapped := m.hasWrapped(h)
-	if h.packetCount == 0 || bytes < packets && !hasWrapped || bytes > packets*maxPacketBytes || packets > maxRecordPackets ||
+	m.noteMeanLength(h)
+	hiddenBytes := m.boundWrappedBytes(h)
+	if h.packetCount == 0 || bytes < packets && hiddenBytes == 0 || bytes > packets*maxPacketBytes || packets > maxRecordPackets ||
 		recorder.PacketCount > maxEpochPackets || float64(recorder.ByteCount)+bytes > maxEpochBytes {
 		m.markUnbounded(causeUnsupported, fmt.Errorf("a record of template %d has implausible counters", t.id))
 		return counters{}
@@ -245,8 +246,8 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 		headerBytes = 0
 	}
 	counted := counters{h.packetCount, uint64(max(int64(h.byteCount)+int64(h.packetCount)*headerBytes, int64(h.packetCount)))}
-	if hasWrapped {
-		m.addLoss(causeWrappedCounter, float64(h.packetCount), rate) // That allows for any length.
+	if hiddenBytes > 0 {
+		m.addLoss(causeWrappedCounter, math.Ceil(float64(hiddenBytes)/float64(m.config.MaxPacketBytes)), rate) // Each lost packet allows for that length.
 	}
 	if isLate {
 		m.addLoss(causeDelayExceeded, 0, 1)
@@ -327,9 +328,4 @@ func (m *messageReader) readHeader(t *template, h *half, keys *packet.Header) (i
 		m.recorder.Unobserved |= forwardFields
 	}
 	return isIncomplete
-}
-
-// hasWrapped reports whether a byte counter of 32 bits is evidently lower than that of the packets of h.
-func (m *messageReader) hasWrapped(h *half) bool {
-	return h.byteCount < traffic.MinIPBytes*h.packetCount && h.byteCount <= math.MaxUint32 && h.packetCount*uint64(m.config.MaxPacketBytes) > math.MaxUint32
 }

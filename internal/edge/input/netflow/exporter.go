@@ -56,6 +56,8 @@ type exporter struct {
 	// usedRate is that of its records, and datagramRecords their number in one datagram.
 	usedRate, datagramRecords telemetry.RecentMax
 	maxPayloadBytes           int
+	// hasLongPackets is set once a record has had a mean length above maxStandardFrameBytes.
+	hasLongPackets bool
 	// hasSelectedRecord and hasSkippedRecord tell whether any record was in the counted direction and interfaces, or outside them.
 	hasSelectedRecord, hasSkippedRecord bool
 	metrics                             exporterMetrics

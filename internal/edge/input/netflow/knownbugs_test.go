@@ -6,9 +6,9 @@ import (
 	"github.com/rivermark/sketchmon/internal/edge/input/inputtest"
 )
 
-// 3,500,000 packets of 1,500 bytes wrap a 32-bit counter to 272 bytes each.
-func TestKnownBugPlausibleWrapOfAByteCounterIsComplete(t *testing.T) {
-	const packetCount, byteCount = 3_500_000, 3_500_000 * 1500
+// 500,000 packets of 9,000 bytes wrap a 32-bit counter to 410 bytes each, and no earlier record has shown a jumbo frame.
+func TestKnownBugWrapOfAnExportersFirstJumboFramesIsComplete(t *testing.T) {
+	const packetCount, byteCount = 500_000, 500_000 * 9000
 	b, record := newBench(t, flows), newFlow(443, packetCount)
 	record[6] = inputtest.NewFlowField(1, 4, byteCount%(1<<32))
 	b.send(buildDatagram(10, 0, buildSets(10, 256, 0, record)))

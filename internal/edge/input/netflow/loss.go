@@ -52,7 +52,7 @@ var causes = [causeCount]struct {
 	causeUnknownInterface: {"unknown_interface", "", "its records state no interface, so interfaces cannot select them"},
 	causeWrongKind:        {"wrong_kind", "", "it is declared as kind: packets, and has sent a record of several packets, or one that is over 5 s old; set kind: flows"},
 	causeNoAddresses:      {"no_addresses", "", "its records lack the source or destination address"},
-	causeWrappedCounter:   {"wrapped_counter", "", "a record states under 20 bytes for each packet, so its byte counter has wrapped; export 64-bit counters, or shorten the active timeout"},
+	causeWrappedCounter:   {"wrapped_counter", "", "a record has so many packets that its byte counter of 32 bits may have wrapped; export 64-bit counters, or shorten the active timeout"},
 	causeRateChange:       {"rate_change", "", "its sampling rate has changed, so either rate may apply to some records"},
 	causeDelayExceeded:    {"delay_exceeded", "", "a record is older than max_delay; shorten its flow timeouts, or raise max_delay"},
 	causeTemplateUnconfirmed: {"template_unconfirmed", "", "it has not repeated a template or sampling rate since datagrams were lost or the edge started; " +

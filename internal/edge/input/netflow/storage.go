@@ -54,10 +54,11 @@ type storedExporter struct {
 	Domains       []storedDomain `json:"domains,omitempty"`
 	Announcements []announcement `json:"announcements,omitempty"`
 	// Rates is nil in a file of a release that did not store them.
-	Rates       *declaredRates  `json:"rates,omitempty"`
-	FormerRates []formerRates   `json:"former_rates,omitempty"`
-	Assumed     guessedCounters `json:"assumed,omitzero"`
-	Changes     []change        `json:"changes,omitempty"`
+	Rates          *declaredRates  `json:"rates,omitempty"`
+	FormerRates    []formerRates   `json:"former_rates,omitempty"`
+	Assumed        guessedCounters `json:"assumed,omitzero"`
+	Changes        []change        `json:"changes,omitempty"`
+	HasLongPackets bool            `json:"long_packets,omitempty"`
 }
 
 type storedDomain struct {
@@ -101,6 +102,7 @@ func (r *Receiver) loadState() {
 }
 
 func (r *Receiver) loadExporter(e *exporter, entry storedExporter) {
+	e.hasLongPackets = entry.HasLongPackets
 	if e.formerRates, e.changes = entry.FormerRates, entry.Changes; entry.Rates != nil {
 		if e.noteFormerRates(*entry.Rates); entry.Rates.Default == e.config.DefaultRate {
 			e.assumed = entry.Assumed
@@ -133,7 +135,7 @@ func (r *Receiver) snapshotState() storedState {
 		entry := &stored.Exporters[index]
 		e := r.exporters[entry.Address]
 		entry.Rates, entry.FormerRates = new(e.config.listRates()), slices.Clone(e.formerRates)
-		entry.Assumed, entry.Changes = e.assumed, e.changes
+		entry.Assumed, entry.Changes, entry.HasLongPackets = e.assumed, e.changes, e.hasLongPackets
 		for id, d := range e.domains {
 			added := storedDomain{ID: id, Latest: d.sequence.latest, InitMilliseconds: d.initMilliseconds, storedLiveness: d.storedLiveness}
 			added.Numbering, added.Checkpoint, added.PacketRate = d.sequence.chosen().numbering, d.checkpoint, d.measureSilence().PacketRate

@@ -44,6 +44,7 @@ const (
 	slotIPVersion
 	slotEtherType
 	slotTTL
+	slotMaxLength
 	slotInput
 	slotOutput
 	slotDirection
@@ -89,7 +90,7 @@ const (
 var elementSlots = [...]slot{
 	1: slotIPBytes, 2: slotPackets, 4: slotProtocol, 6: slotTCPFlags, 7: slotSourcePort, 8: slotSourceIPv4, 10: slotInput,
 	11: slotDestinationPort, 12: slotDestinationIPv4, 14: slotOutput, 21: slotEndUptime, 22: slotStartUptime,
-	23: slotPostBytes, 24: slotPostPackets, 27: slotSourceIPv6, 28: slotDestinationIPv6, 34: slotInterval, 48: slotSampler,
+	23: slotPostBytes, 24: slotPostPackets, 26: slotMaxLength, 27: slotSourceIPv6, 28: slotDestinationIPv6, 34: slotInterval, 48: slotSampler,
 	50: slotRandomInterval, 60: slotIPVersion, 61: slotDirection, 85: slotTotalCounter, 86: slotTotalCounter,
 	141: slotComponent, 142: slotComponent, 143: slotComponent,
 	145: slotTemplate, 149: slotDomain, 150: slotStartSeconds, 151: slotEndSeconds, 152: slotStartMilliseconds,
