@@ -101,12 +101,42 @@ const (
 	placedOverlapping
 )
 
+// computePenalty returns the penalty of n before any datagram.
+func (n numbering) computePenalty(preferred numbering) int {
+	if n == preferred {
+		return -1
+	}
+	return gapPenalty * bits.OnesCount8(uint8(n^preferred))
+}
+
+const softflowdTemplateCount = 4
+
+// hasSoftflowdTemplates reports whether d has the four templates of softflowd: for IPv4 and IPv6, each followed by one for ICMP.
+func (d *domain) hasSoftflowdTemplates() bool {
+	for id, source := range map[uint16]slot{1024: slotSourceIPv4, 2048: slotSourceIPv6} {
+		transport, icmp := d.templates[id], d.templates[id+1]
+		if transport == nil || icmp == nil || !transport.has(source) || !icmp.has(source) || !transport.has(slotSourcePort) || icmp.has(slotSourcePort) {
+			return false
+		}
+	}
+	return true
+}
+
+// preferSoftflowd gives a new IPFIX domain with those templates the numbering of softflowd, since its
+// first larger datagram has the same numbers as a loss has by the standard.
+func (d *domain) preferSoftflowd() {
+	if candidates := d.sequence.candidates; d.restartCount == 0 && candidates[0].numbering == 0 && d.hasSoftflowdTemplates() {
+		for index, c := range candidates {
+			candidates[index].penalty += c.numbering.computePenalty(omitsOptions|includesOwn) - c.numbering.computePenalty(0)
+		}
+	}
+}
+
 // listCandidates returns the numberings of version, with the preferred one first.
 func listCandidates(version uint16, preferred numbering) (candidates []candidate) {
 	for index, n := range numberings[version] {
-		candidates = append(candidates, candidate{numbering: n, penalty: gapPenalty * bits.OnesCount8(uint8(n^preferred))})
+		candidates = append(candidates, candidate{numbering: n, penalty: n.computePenalty(preferred)})
 		if n == preferred {
-			candidates[index].penalty--
 			candidates[0], candidates[index] = candidates[index], candidates[0]
 		}
 	}

@@ -243,7 +243,10 @@ func (m *messageReader) readSets(body []byte) error {
 				m.holdSet(id, nil, content)
 			}
 		case id <= setOptionsIPFIX && id >= setTemplatesIPFIX == isIPFIX:
-			err = m.defineTemplates(m.exporter, m.domain, id, content, m.now, m.refreshTemplate)
+			previousCount := len(m.domain.templates)
+			if err = m.defineTemplates(m.exporter, m.domain, id, content, m.now, m.refreshTemplate); isIPFIX && previousCount < softflowdTemplateCount {
+				m.domain.preferSoftflowd()
+			}
 		}
 		if err != nil {
 			return err

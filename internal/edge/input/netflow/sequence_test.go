@@ -28,19 +28,27 @@ func TestQuietExporterKeepsTheNumberingThatHasAlwaysFitted(t *testing.T) {
 	}
 }
 
-func TestKnownBugFirstLargerDatagramOfSoftflowdIsAFalseGap(t *testing.T) {
-	b := newBench(t, flows)
-	var sequence uint32
-	send := func(recordCount int) {
-		sequence += uint32(recordCount)
-		b.send(buildDatagram(10, sequence, buildSets(10, 256, 0, slices.Repeat([]inputtest.FlowRecord{newFlow(443, 1)}, recordCount)...)))
+// Datagrams of 4, 4, 4 and 5 records have the numbers of softflowd, or of a standard exporter that has lost one record.
+func TestTemplatesOfSoftflowdSelectItsNumbering(t *testing.T) {
+	ipv4, ipv6 := newFlow(443, 1), inputtest.NewFlowRecord("2001:db8::1", "2001:db8::2", 443, 1, 100)
+	for expectedState, ports := range map[string][2]int{"complete": {3, 5}, "sequence_gap": {0, 0}} {
+		templates := slices.Concat(ipv4.BuildTemplateSet(10, 1024, 0), slices.Delete(slices.Clone(ipv4), ports[0], ports[1]).BuildTemplateSet(10, 1025, 0),
+			ipv6.BuildTemplateSet(10, 2048, 0), slices.Delete(slices.Clone(ipv6), ports[0], ports[1]).BuildTemplateSet(10, 2049, 0))
+		b, sequence := newBench(t, flows), uint32(0)
+		send := func(recordCount int) {
+			sequence += uint32(recordCount)
+			b.send(buildDatagram(10, sequence, templates, inputtest.BuildDataSet(1024, slices.Repeat([]inputtest.FlowRecord{ipv4}, recordCount)...)))
+		}
+		for range 3 {
+			send(4)
+			b.assertEpoch("complete", 4)
+		}
+		send(5)
+		b.assertEpoch(expectedState, 5)
+		sequence += 5 // A datagram is lost.
+		send(5)
+		b.assertEpoch("sequence_gap", 0)
 	}
-	for range 3 {
-		send(4)
-		b.assertEpoch("complete", 4)
-	}
-	send(5)
-	b.assertEpoch("sequence_gap", 0)
 }
 
 // Each case follows datagrams of 5 records, which fit several numberings. A negative size is that of a lost datagram, and 0 is a template.
