@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -59,21 +60,9 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 		m.markUnbounded(causeUnsupported, t.refusal)
 		return outcomeLost
 	}
-	forward := half{counters: counters{r.readUint(slotPackets), r.readUint(slotIPBytes)}}
-	switch hasSection := t.has(slotFrameSection) || t.has(slotIPSection); {
-	case r.has(slotLinkBytes):
-		forward.byteCount, forward.hasLinkBytes = r.readUint(slotLinkBytes), true
-	case hasSection && !r.has(slotIPBytes) && forward.packetCount <= 1:
-		forward.byteCount, forward.hasLinkBytes = r.measurePacket()
-	}
-	if !r.has(slotPackets) && (t.has(slotFrameSection) || t.has(slotIPSection)) {
-		forward.packetCount = 1
-	} else if forward.packetCount == 0 && r.has(slotPostPackets) && r.has(slotPostBytes) {
-		forward = half{counters: counters{r.readUint(slotPostPackets), r.readUint(slotPostBytes)}, isSecondary: true}
-	}
-	reverse := half{isReverse: true, isSecondary: true}
-	if r.has(slotReversePackets) {
-		reverse.counters = counters{r.readUint(slotReversePackets), r.readUint(slotReverseBytes)}
+	forward, reverse := half{counters: counters{r.readUint(slotPackets), r.readUint(slotIPBytes)}}, half{isReverse: true, isSecondary: true}
+	if !t.hasPlainCounters {
+		r.readOtherCounters(t, &forward, &reverse)
 	}
 	if forward.counters == (counters{}) && reverse.counters == (counters{}) {
 		return outcomeNoTraffic
@@ -81,7 +70,13 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 	if m.statedPackets += min(forward.packetCount, maxRecordPackets) + min(reverse.packetCount, maxRecordPackets); !m.domain.IsExpected {
 		m.domain.IsExpected, m.isStateChanged = true, true
 	}
-	forwardSelection, reverseSelection := m.selectHalf(&forward), m.selectHalf(&reverse)
+	forwardSelection, reverseSelection := skipped, skipped
+	if forward.counters != (counters{}) {
+		forwardSelection = m.selectHalf(&forward)
+	}
+	if reverse.counters != (counters{}) {
+		reverseSelection = m.selectHalf(&reverse)
+	}
 	if forwardSelection == skipped && reverseSelection == skipped {
 		e.hasSkippedRecord = true
 		return outcomeSkipped
@@ -135,6 +130,24 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 	return outcomeCounted
 }
 
+// readOtherCounters completes the halves of a record of t, of which forward has the ordinary counters.
+func (r *record) readOtherCounters(t *template, forward, reverse *half) {
+	switch {
+	case r.has(slotLinkBytes):
+		forward.byteCount, forward.hasLinkBytes = r.readUint(slotLinkBytes), true
+	case t.hasSection && !r.has(slotIPBytes) && forward.packetCount <= 1:
+		forward.byteCount, forward.hasLinkBytes = r.measurePacket()
+	}
+	if !r.has(slotPackets) && t.hasSection {
+		forward.packetCount = 1
+	} else if forward.packetCount == 0 && r.has(slotPostPackets) && r.has(slotPostBytes) {
+		*forward = half{counters: counters{r.readUint(slotPostPackets), r.readUint(slotPostBytes)}, isSecondary: true}
+	}
+	if r.has(slotReversePackets) {
+		reverse.counters = counters{r.readUint(slotReversePackets), r.readUint(slotReverseBytes)}
+	}
+}
+
 func (c *counters) add(other counters) {
 	c.packetCount += other.packetCount
 	c.byteCount += other.byteCount
@@ -162,12 +175,9 @@ const (
 	skipped
 )
 
-// selectHalf decides whether h is in the counted direction and interfaces. It returns a cause of loss if that is unknown.
+// selectHalf decides whether h, which has traffic, is in the counted direction and interfaces. It returns a cause of loss if that is unknown.
 func (m *messageReader) selectHalf(h *half) cause {
 	r, config := &m.record, &m.exporter.config
-	if h.counters == (counters{}) {
-		return skipped
-	}
 	stated := r.readDirection(config)
 	direction, isStated := traffic.Ingress, stated != 0
 	if stated == traffic.EgressOnly {
@@ -222,11 +232,12 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 	if selection == skipped {
 		return counters{}
 	}
-	packets, bytes := float64(h.packetCount)*float64(rate), float64(h.byteCount)*float64(rate)
 	m.noteMeanLength(h)
-	hiddenBytes := m.boundWrappedBytes(h)
-	if h.packetCount == 0 || bytes < packets && hiddenBytes == 0 || bytes > packets*maxPacketBytes || packets > maxRecordPackets ||
-		recorder.PacketCount > maxEpochPackets || float64(recorder.ByteCount)+bytes > maxEpochBytes {
+	var hiddenBytes uint64
+	if h.packetCount*uint64(m.config.MaxPacketBytes) > math.MaxUint32 {
+		hiddenBytes = m.boundWrappedBytes(h)
+	}
+	if !m.isPlausible(h, uint64(rate), hiddenBytes) {
 		m.markUnbounded(causeUnsupported, fmt.Errorf("a record of template %d has implausible counters", t.id))
 		return counters{}
 	}
@@ -288,6 +299,15 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 	return counted
 }
 
+// isPlausible reports whether h, with the hiddenBytes of a wrap, can be real traffic that the epoch can still hold.
+func (m *messageReader) isPlausible(h *half, rate, hiddenBytes uint64) bool {
+	// The first tests keep each product within 64 bits.
+	highBytes, bytes := bits.Mul64(h.byteCount, rate)
+	return h.packetCount-1 < maxRecordPackets && h.byteCount <= h.packetCount*maxPacketBytes && highBytes == 0 && bytes <= maxEpochBytes &&
+		(h.byteCount >= h.packetCount || hiddenBytes > 0) && h.packetCount*rate-1 < maxRecordPackets &&
+		m.recorder.PacketCount <= maxEpochPackets && m.recorder.ByteCount+bytes <= maxEpochBytes
+}
+
 // addUndecided adds sampleCount ambiguous samples if the absent port of keys would decide their customer.
 // The recorder adds only one for each record.
 func (m *messageReader) addUndecided(keys *packet.Header, sampleCount uint64) {
@@ -302,7 +322,7 @@ func (m *messageReader) addUndecided(keys *packet.Header, sampleCount uint64) {
 func (m *messageReader) readHeader(t *template, h *half, keys *packet.Header) (isIncomplete bool) {
 	r, isReversed := &m.record, (m.direction == traffic.Egress) != h.isReverse
 	switch {
-	case t.has(slotFrameSection) || t.has(slotIPSection):
+	case t.hasSection:
 		section, link := r.readSection()
 		keys.Parse(link, section)
 		keys.Orient(section, m.recorder.Settings().Balancers, m.direction)
@@ -324,7 +344,11 @@ func (m *messageReader) readHeader(t *template, h *half, keys *packet.Header) (i
 	default:
 		isIncomplete = r.readKeys(keys, t.hasIPv6First, isReversed)
 	}
-	if m.recorder.Unobserved |= t.listUnobserved(isReversed); h.isReverse {
+	unobserved := t.unobserved
+	if isReversed {
+		unobserved = t.reverseUnobserved
+	}
+	if m.recorder.Unobserved |= unobserved; h.isReverse {
 		m.recorder.Unobserved |= forwardFields
 	}
 	return isIncomplete

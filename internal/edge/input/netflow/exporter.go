@@ -147,10 +147,12 @@ func (r *Receiver) reserveState(e *exporter, byteCount int) bool {
 
 // findDomain returns a domain of e, which it adds on first use. It returns nil at the limit, and for an unknown version.
 func (r *Receiver) findDomain(e *exporter, id domainID) *domain {
-	if e.domains[id] == nil && int(id.Version) < len(numberings) && numberings[id.Version] != nil && r.reserveState(e, domainBytes) {
-		e.domains[id] = &domain{templates: map[uint16]*template{}, sequence: sequenceTracker{candidates: listCandidates(id.Version, 0)}}
+	d := e.domains[id]
+	if d == nil && int(id.Version) < len(numberings) && numberings[id.Version] != nil && r.reserveState(e, domainBytes) {
+		d = &domain{templates: map[uint16]*template{}, sequence: sequenceTracker{candidates: listCandidates(id.Version, 0)}}
+		e.domains[id] = d
 	}
-	return e.domains[id]
+	return d
 }
 
 func (t *template) measureBytes() int { return templateBytes + 2*len(t.definition) }

@@ -61,13 +61,17 @@ type guessedCounters struct {
 	counters
 	FirstTime time.Time `json:"first_time"`
 	LastTime  time.Time `json:"last_time"`
+	// lastIndex is the datagram of LastTime.
+	lastIndex datagramIndex
 }
 
 func (m *messageReader) addGuess(guessed *guessedCounters, counted counters) {
-	if guessed.add(counted); guessed.FirstTime.IsZero() {
+	if guessed.add(counted); guessed.lastIndex == m.index {
+		return
+	}
+	if guessed.LastTime, guessed.lastIndex = m.now, m.index; guessed.FirstTime.IsZero() {
 		guessed.FirstTime, m.isStateChanged = m.now, true
 	}
-	guessed.LastTime = m.now
 }
 
 // doubtGuess accounts for the announcement of announcedRate, which may apply to what was counted at guessedRate.
@@ -215,19 +219,20 @@ func (m *messageReader) chooseRate(t *template) (rate uint32, _ *announcement, e
 		rate, err = r.readRate()
 	}
 	if rate == 0 && err == nil {
-		if m.updateQuery(t) {
+		// readRecords clears the query before each set, within which only a sampler or an interface can change it.
+		if (m.lastQuery.Template == 0 || t.namesSampler || e.rates.hasInterfaceScope) && m.updateQuery(t) {
 			if m.lastLookup, m.isLookupNew = e.rates.find(m.lastQuery), true; m.lastLookup.found != nil && e.config.OverrideRate == 0 {
 				m.noteUse(m.lastLookup.found.refresh)
 			}
 		}
 		switch a, err = m.lastLookup.found, m.lastLookup.err; {
 		case a == nil || err != nil:
+		case a.Refusal == "":
+			rate = a.Rate
 		case a.Refusal == errSampledFlows.Error():
 			err = errSampledFlows
-		case a.Refusal != "":
-			err = errors.New(a.Refusal)
 		default:
-			rate = a.Rate
+			err = errors.New(a.Refusal)
 		}
 	}
 	if e.config.OverrideRate != 0 && !errors.Is(err, errSampledFlows) {

@@ -26,14 +26,16 @@ func (r *record) readInterfaceID(s slot) optionalID {
 
 // readDirection returns the record's flowDirection, or an empty set.
 func (r *record) readDirection(config *ExporterConfig) traffic.DirectionSet {
-	// Some exporters state 255 for an unknown direction.
-	switch stated := r.readUint(slotDirection); {
-	case !r.has(slotDirection) || stated > 1 || config.IgnoresDirection:
+	if !r.has(slotDirection) || config.IgnoresDirection {
 		return 0
-	case stated == 1:
+	}
+	switch r.readUint(slotDirection) {
+	case 0:
+		return traffic.IngressOnly
+	case 1:
 		return traffic.EgressOnly
 	}
-	return traffic.IngressOnly
+	return 0 // Some exporters state 255 for an unknown direction.
 }
 
 // rateScope is what an announcement applies to, or what a record states about itself.
@@ -80,7 +82,6 @@ func (m *messageReader) updateQuery(t *template) (isChanged bool) {
 			index = r.readInterfaceID(slotOutput)
 		}
 	}
-	// readRecords clears the query before each set, within which the domain and the template are constant.
 	if query.Template != 0 && query.Sampler == sampler && query.Selector == selector && query.Interface == index && query.Direction == direction {
 		return false
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // maxFieldCount limits the fields of a template.
@@ -165,6 +167,11 @@ type template struct {
 	statesRate bool
 	// hasIPv6First is set if its IPv6 source precedes any IPv4 source.
 	hasIPv6First bool
+	// These spare each record several tests of spans. hasSection is set if it has the copy of a packet, hasPlainCounters if it has
+	// no other counters than packets and IP bytes, and namesSampler if it has the ID of a sampler or a selector.
+	hasSection, hasPlainCounters, namesSampler bool
+	// unobserved and reverseUnobserved are the results of listUnobserved.
+	unobserved, reverseUnobserved traffic.FieldSet
 }
 
 var errTruncatedTemplate = errors.New("a template is truncated")
@@ -222,6 +229,9 @@ func parseTemplate(setID uint16, data []byte) (_ *template, length int, _ error)
 		t.fields = fields
 	}
 	t.definition = bytes.Clone(data[:offset])
+	t.hasSection, t.namesSampler = t.has(slotFrameSection) || t.has(slotIPSection), t.has(slotSampler) || t.has(slotSelector)
+	t.hasPlainCounters = !t.hasSection && !t.has(slotLinkBytes) && !t.has(slotPostPackets) && !t.has(slotReversePackets)
+	t.unobserved, t.reverseUnobserved = t.listUnobserved(false), t.listUnobserved(true)
 	t.classifyContent(isOptions)
 	return t, offset, nil
 }
@@ -255,7 +265,7 @@ func (t *template) classifyContent(isOptions bool) {
 		t.content = contentOptions
 	case t.has(slotUnreadableCounter):
 		refuse("a counter of variable length, or of over 8 bytes")
-	case t.has(slotPackets) && hasBytes, t.has(slotPostPackets) && t.has(slotPostBytes), t.has(slotFrameSection), t.has(slotIPSection):
+	case t.has(slotPackets) && hasBytes, t.has(slotPostPackets) && t.has(slotPostBytes), t.hasSection:
 		t.content = contentTraffic
 	case t.has(slotFirewallCounter):
 		refuse("only firewall counters (initiatorOctets, responderOctets), which are not supported; export packetDeltaCount and octetDeltaCount")

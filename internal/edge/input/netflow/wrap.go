@@ -12,19 +12,13 @@ func (m *messageReader) noteMeanLength(h *half) {
 	}
 }
 
-// boundWrappedBytes returns the most bytes of h that a counter of 32 bits may have lost by wrapping around.
+// boundWrappedBytes returns the most bytes that a counter of 32 bits may have lost by wrapping around, for h whose packets can hold 2^32 bytes.
 func (m *messageReader) boundWrappedBytes(h *half) uint64 {
-	if h.packetCount*uint64(m.config.MaxPacketBytes) <= math.MaxUint32 || h.byteCount > math.MaxUint32 {
-		return 0
-	}
-	return m.boundLargeRecord(h)
-}
-
-// boundLargeRecord is boundWrappedBytes for a record whose packets can hold 2^32 bytes.
-func (m *messageReader) boundLargeRecord(h *half) uint64 {
 	const ipHeaderBytes = 20
 	r, maxLength := &m.record, uint64(m.config.MaxPacketBytes)
 	switch {
+	case h.byteCount > math.MaxUint32:
+		return 0
 	case h.byteCount < ipHeaderBytes*h.packetCount: // The wrap is evident, whatever the length of the field.
 		return h.packetCount * maxLength
 	case r.spans[h.selectByteSlot()].length != 4:
