@@ -984,11 +984,12 @@ components:
     Unit: {type: string, enum: [packets/s, bit/s]}
     Reason:
       type: string
-      description: "`counted_loss`, `clock_unverified`, `delay_exceeded`, `template_unconfirmed` and `late_evidence` mark a degraded edge. `identity_conflict` and `configuration_mismatch` can mark either kind, and every other reason marks a missing one."
+      description: "`counted_loss`, `clock_unverified`, `delay_exceeded`, `template_unconfirmed` and `late_evidence` mark a degraded edge. `identity_conflict` and `configuration_mismatch` can mark either kind, and every other reason marks a missing one. An answer includes the counts of an edge that is missing with `unbounded_loss`, and a list of loads takes it for degraded."
       enum: [no_summary, started_mid_epoch, paused, dead_input, egress_drops, clock_offset, clock_step, clock_unverified, unknown_sampling_rate,
         identity_conflict, configuration_mismatch, shard_unreachable, shard_refused, not_retained, not_recorded, direction_not_counted, counted_loss,
         pull_unsupported, pull_unreachable, pull_timeout, pull_limited, pull_mismatch, samples_not_retained, field_not_observed,
-        no_template, sequence_gap, silent_exporter, unsupported_records, delay_exceeded, template_unconfirmed, late_evidence, wrong_layer]
+        no_template, sequence_gap, silent_exporter, unsupported_records, delay_exceeded, template_unconfirmed, late_evidence, wrong_layer,
+        unbounded_loss]
     Problem:
       description: An RFC 9457 problem document.
       type: object

@@ -161,12 +161,16 @@ func (c *fixture) testSFlow(t *testing.T) {
 	sampledCount := sequence
 	// While its link is idle the exporter sends counters, as its silence would make the epoch partial.
 	// The last ones follow the end, so that no lost datagram can have belonged to this epoch.
-	for isLast := false; err == nil && !isLast; time.Sleep(min(time.Second, time.Until(epoch.End().Add(250*time.Millisecond)))) {
-		isLast = time.Now().After(epoch.End())
-		sequence++
-		_, err = connection.Write(inputtest.BuildSFlowDatagram("10.0.0.9", sequence, inputtest.EncodeSFlowElement(2, inputtest.EncodeWords(1, 1, 0))))
+	sendCounters := func(epoch traffic.Epoch) {
+		for isLast := false; err == nil && !isLast; time.Sleep(min(time.Second, time.Until(epoch.End().Add(250*time.Millisecond)))) {
+			isLast = time.Now().After(epoch.End())
+			sequence++
+			_, err = connection.Write(inputtest.BuildSFlowDatagram("10.0.0.9", sequence, inputtest.EncodeSFlowElement(2, inputtest.EncodeWords(1, 1, 0))))
+		}
 	}
+	sendCounters(epoch)
 	lossy := export(epoch+1, 3)
+	sendCounters(epoch + 1)
 	c.assertIntervals(t, sflowEdge, epoch, complete.truth)
 	c.assertIntervals(t, sflowEdge, epoch+1, lossy.truth)
 	request := query.Request{Dimension: traffic.DstPort}
@@ -176,7 +180,8 @@ func (c *fixture) testSFlow(t *testing.T) {
 	if answer := c.waitForAnswer(t, sflowEdge, epoch+1, request); !answer.Partial || len(answer.Coverage.Degraded) != 1 {
 		t.Errorf("epoch %d has coverage %+v, expected the edge to be degraded", epoch+1, answer.Coverage)
 	}
-	c.assertMissing(t, sflowEdge, epoch+2, traffic.ReasonDeadInput)
+	c.assertMissing(t, sflowEdge, epoch+2, traffic.ReasonUnboundedLoss)
+	c.assertMissing(t, sflowEdge, epoch+3, traffic.ReasonDeadInput)
 }
 
 func (c *fixture) testReplay(t *testing.T) {

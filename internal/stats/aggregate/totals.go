@@ -64,7 +64,7 @@ func appendTotals(entries []summary.Entry, h *summary.Header) ([]summary.Entry, 
 	if h.IsPacketCountEstimated {
 		scopes.Packets.Weight = float64(h.ExporterRate)
 	} else {
-		scopes.Packets.Loss = interval.Estimate{Value: float64(h.LostPackets)}
+		scopes.Packets.Loss = interval.Estimate{Value: float64(h.BoundLostPackets())}
 	}
 	if h.IsByteCountEstimated {
 		scopes.Bytes.Weight = float64(h.ExporterRate) / h.Probability * float64(h.MaxPacketBytes)

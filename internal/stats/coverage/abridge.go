@@ -77,5 +77,14 @@ func (c *Counted) Abridge() Counted {
 func (c *Counted) abridgeLists() (lists Counted) {
 	lists.Missing, lists.UnlistedMissing = abridgeGaps(c.Missing, c.UnlistedMissing)
 	lists.Degraded, lists.UnlistedDegraded = abridgeGaps(c.Degraded, c.UnlistedDegraded)
+	// listUnboundedAsMissing needs the name of each such edge.
+	if isUnbounded := func(count GapCount) bool { return count.Reason == traffic.ReasonUnboundedLoss }; slices.ContainsFunc(lists.UnlistedDegraded, isUnbounded) {
+		lists.UnlistedDegraded, lists.Degraded = slices.DeleteFunc(lists.UnlistedDegraded, isUnbounded), slices.DeleteFunc(lists.Degraded, Gap.IsUnbounded)
+		for _, gap := range c.Degraded {
+			if gap.IsUnbounded() {
+				lists.Degraded = append(lists.Degraded, gap)
+			}
+		}
+	}
 	return lists
 }

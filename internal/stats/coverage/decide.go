@@ -104,6 +104,7 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 		if shard.Counted == nil {
 			shard.Counted = shard.countAbsent(options, facts.First == facts.Last)
 		}
+		shard.Counted = shard.Counted.listUnboundedAsMissing(shard.Expected)
 		shards, ids = append(shards, shard), append(ids, shardIDs{shard.Expected.IDs, shard.Counted.Covered, shard.Counted.MissingCount > 0})
 		edgeCount += len(shard.Expected.Edges)
 	}

@@ -77,6 +77,9 @@ func Describe(whole *summary.Summary, direction traffic.Direction) Source {
 	if sealed.Missing == "" && sealed.IsClockUnverified {
 		source.Loss.Reason = traffic.ReasonClockUnverified
 	}
+	if sealed.Missing == "" && sealed.IsLossUnbounded {
+		source.Loss.Reason = traffic.ReasonUnboundedLoss
+	}
 	return source
 }
 

@@ -10,7 +10,7 @@ import (
 // and added. An answer lists it as missing, since no upper bound holds. See journal/silent-streams.md.
 
 // IsUnbounded reports whether g has an epoch with traffic.ReasonUnboundedLoss, whose counts the answer includes.
-func (g Gap) IsUnbounded() bool { return g.CountReasons()[traffic.ReasonUnboundedLoss] > 0 || g.Reason == traffic.ReasonUnboundedLoss }
+func (g Gap) IsUnbounded() bool { return g.hasReason(traffic.ReasonUnboundedLoss) }
 
 // listUnboundedAsMissing returns c with the epochs of an unbounded loss in Missing. Their edge-epochs stay counted. It does not modify c.
 func (c *Counted) listUnboundedAsMissing(expected Expected) *Counted {
@@ -21,6 +21,9 @@ func (c *Counted) listUnboundedAsMissing(expected Expected) *Counted {
 	result.Covered, result.Missing, result.Degraded = c.Covered.Clone(), slices.Clone(c.Missing), nil
 	for _, gap := range c.Degraded {
 		if gap.IsUnbounded() {
+			for measure := 0; measure < len(result.Traffic) && gap.LostPackets == 0; measure++ {
+				result.Traffic[measure].UnknownCount++ // Sample rows do not store the edge's estimate of what it lacks.
+			}
 			counts := gap.CountReasons()
 			epochCount := counts[traffic.ReasonUnboundedLoss]
 			moved[gap.Edge] = Gap{Edge: gap.Edge, Reason: traffic.ReasonUnboundedLoss, EpochCount: moved[gap.Edge].EpochCount + epochCount}
@@ -44,9 +47,6 @@ func (c *Counted) listUnboundedAsMissing(expected Expected) *Counted {
 			result.Missing = append(result.Missing, gap)
 			result.MissingCount++
 		}
-	}
-	for measure := range result.Traffic {
-		result.Traffic[measure].UnknownCount++ // The earlier load of a silent exporter is only a guess.
 	}
 	return &result
 }

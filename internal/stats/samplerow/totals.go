@@ -57,7 +57,7 @@ func newTotals(source *sketch.Totals, probability float64) (t Totals) {
 	sampleWeight := float64(max(source.ExporterRate, 1)) / probability
 	estimatePackets := func(sampleCount uint64) uint64 { return uint64(math.Ceil(float64(sampleCount) * sampleWeight)) }
 	t[TotalPackets], t[TotalBytes] = source.PacketCount, source.ByteCount
-	t[TotalLostPackets], t[totalAmbiguousPackets] = source.LostPackets-source.AmbiguousPackets, source.AmbiguousPackets
+	t[TotalLostPackets], t[totalAmbiguousPackets] = source.BoundLostPackets()-source.AmbiguousPackets, source.AmbiguousPackets
 	t[TotalLostSamples], t[totalLostBytes] = source.CountLostSamples(false), uint64(source.BoundLostBytes())
 	t[TotalExcessPackets], t[totalExcessBytes] = source.ExcessPackets, source.ExcessBytes
 	t[TotalUnsampledPackets], t[totalUndecidedPackets] = estimatePackets(t[TotalLostSamples]), estimatePackets(source.AmbiguousSamples)

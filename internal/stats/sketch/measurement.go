@@ -43,7 +43,7 @@ type Totals struct {
 	// IsTemplateUnconfirmed is set if a NetFlow record was decoded by a template or a rate that may have been outdated.
 	IsTemplateUnconfirmed bool `handover:"-"`
 	// IsLossUnbounded is set if the counts lack an unknown part of the traffic, such as that of a silent exporter.
-	// They still give lower bounds. LostPackets is then only an estimate.
+	// They still give lower bounds. LostPackets then only estimates the share of traffic, and is in no bound.
 	IsLossUnbounded bool `handover:"-"`
 	// HasFlowRecords is set if a sample sums packets of unknown lengths, and may stand for any number of them. No
 	// further stage may then keep samples with equal probabilities. A summary does not encode it.
@@ -79,9 +79,17 @@ func (t *Totals) HasCutOffSamples() bool { return t.CutOffSamples != Totals{}.Cu
 // MaxAmbiguousPacketBytes is what each of Totals.AmbiguousPackets adds to an upper bound.
 const MaxAmbiguousPacketBytes = 256
 
-// BoundLostBytes returns the most that LostPackets add. A further segment of a counted buffer adds only its headers.
+// BoundLostPackets returns what LostPackets add to upper bounds.
+func (t *Totals) BoundLostPackets() uint64 {
+	if t.IsLossUnbounded {
+		return t.AmbiguousPackets
+	}
+	return t.LostPackets
+}
+
+// BoundLostBytes is BoundLostPackets in bytes. A further segment of a counted buffer adds only its headers.
 func (t *Totals) BoundLostBytes() float64 {
-	return float64(t.LostPackets-t.AmbiguousPackets)*float64(t.MaxPacketBytes) + float64(t.AmbiguousPackets)*float64(min(t.MaxPacketBytes, MaxAmbiguousPacketBytes))
+	return float64(t.BoundLostPackets()-t.AmbiguousPackets)*float64(t.MaxPacketBytes) + float64(t.AmbiguousPackets)*float64(min(t.MaxPacketBytes, MaxAmbiguousPacketBytes))
 }
 
 // IsDegraded reports whether the totals have loss, excess or an unconfirmed template, so that an answer with them is partial.

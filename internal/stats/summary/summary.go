@@ -151,7 +151,7 @@ func (h *Header) ComputeScope(measure traffic.Measure, dimension traffic.Dimensi
 		fields = h.FilterFields | traffic.Filter{}.ListFields(dimension)
 	}
 	lostSamples := h.CountLostSamples(fields.Contains(traffic.Customer))
-	size, lost := 1.0, float64(h.LostPackets)
+	size, lost := 1.0, float64(h.BoundLostPackets())
 	total, excess := h.PacketCount, h.ExcessPackets
 	isInexact := h.IsPacketCountEstimated
 	if measure == traffic.Bytes {

@@ -163,6 +163,7 @@ export function createEdgePanel(route, { direction, edges, edge_sample_rate_budg
       "clock_unverified",
       "delay_exceeded",
       "template_unconfirmed",
+      "unbounded_loss",
       "late_evidence",
     ].includes(reason);
   /** @type {Column<Schemas["EdgeLoad"]>[]} */

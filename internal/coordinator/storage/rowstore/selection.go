@@ -61,7 +61,7 @@ type Gap struct {
 // gapReasons are the reasons of a Gap.
 var gapReasons = [...]traffic.Reason{
 	pull.ReasonNotRetained, pull.ReasonNotObserved, traffic.ReasonConfigurationMismatch, traffic.ReasonIdentityConflict,
-	traffic.ReasonCountedLoss, traffic.ReasonClockUnverified, traffic.ReasonDelayExceeded, traffic.ReasonTemplateUnconfirmed,
+	traffic.ReasonCountedLoss, traffic.ReasonClockUnverified, traffic.ReasonDelayExceeded, traffic.ReasonTemplateUnconfirmed, traffic.ReasonUnboundedLoss,
 }
 
 // Selection is the edge-epochs of a Scope whose rows count, and the segments that hold those. It is immutable.

@@ -61,9 +61,13 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	}
 	if silentCount > 0 && silentCount == exporterCount {
 		state.isUnbounded[causeSilentExporter] = true
-	} else if slices.Contains(state.isUnbounded[:], true) && r.hasValidCounts(state, measurement.Epoch) {
-		measurement.IsLossUnbounded = true
-		clear(state.isUnbounded[:])
+	} else if unknownCount := len(state.unboundedStreams) + state.unheardCount; unknownCount > 0 {
+		if validCount := r.countValidDomains(state, measurement.Epoch); validCount > 0 && !state.hasSharedDomain {
+			// For the share of traffic, a stream of unknown load is taken to be as busy as the others.
+			state.lostPackets += float64(measurement.PacketCount) * float64(unknownCount) / float64(validCount)
+			measurement.IsLossUnbounded = true
+			clear(state.isUnbounded[:])
+		}
 	}
 	err := r.applyLoss(measurement, state)
 	if exporterCount == 0 || measurement.Epoch < r.firstWholeEpoch {
@@ -73,16 +77,16 @@ func (r *Receiver) Finish(measurement *meter.Measurement, now time.Time) error {
 	return err
 }
 
-// hasValidCounts reports whether a domain without an unbounded loss has counted a record in epoch.
-func (r *Receiver) hasValidCounts(state *epochState, epoch traffic.Epoch) bool {
+// countValidDomains returns the number of domains without an unbounded loss that have counted a record in epoch.
+func (r *Receiver) countValidDomains(state *epochState, epoch traffic.Epoch) (count int) {
 	for address, e := range r.exporters {
 		for _, d := range e.domains {
 			if d.countedEpochs[epoch&1] == epoch && !state.unboundedStreams[streamID{address, d}] && !state.unboundedStreams[streamID{address: address}] {
-				return !state.hasSharedDomain
+				count++
 			}
 		}
 	}
-	return false
+	return count
 }
 
 // applyLoss returns the causes of state.
@@ -158,7 +162,9 @@ func (r *Receiver) checkSilence(e *exporter, state *epochState, epoch traffic.Ep
 	if e.config.MaxPacketRate > 0 {
 		_ = state.addLoss(causeSilentExporter, e.address, e.boundPackets(duration), 1)
 	} else {
-		rate, state.hasSilence = max(rate, 1), true
+		if rate, state.hasSilence = max(rate, 1), true; isUnheard {
+			state.unheardCount++
+		}
 		_ = state.addLoss(causeSilentExporter, e.address, max(s.PacketRate*duration.Seconds()/float64(rate), 1), rate)
 	}
 	for _, d := range e.domains {

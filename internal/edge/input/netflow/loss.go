@@ -73,7 +73,9 @@ type epochState struct {
 	// unboundedStreams have a cause of isUnbounded, which makes the epoch Missing unless another stream has counts.
 	unboundedStreams map[streamID]bool
 	// hasSilence is set if lostPackets includes the earlier load of a silent stream, which bounds nothing.
-	hasSilence bool
+	// unheardCount is the number of such exporters that have shown no load.
+	hasSilence   bool
+	unheardCount int
 	// hasSharedDomain is set if the records of several export processes may have been decoded by each other's templates.
 	hasSharedDomain bool
 	// lostPackets estimates the loss, and variance is that of the estimate.

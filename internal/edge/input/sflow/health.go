@@ -169,7 +169,13 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 	start, end := measurement.Epoch.Start(), measurement.Epoch.End()
 	var silent []netip.Addr
 	isExpected := map[netip.Addr]bool{}
-	hasActiveExporter := false
+	hasActiveExporter, heardCount := false, 0
+	for _, e := range r.exporters {
+		if !e.activity.LastSeen.Before(start) {
+			heardCount++
+		}
+	}
+	meanPackets := float64(measurement.PacketCount) / float64(max(heardCount, 1)) // This stands for an exporter that has shown no load.
 	for _, e := range r.exporters {
 		if !e.learnedTime.Before(end) && !e.wasAwaited {
 			continue
@@ -182,7 +188,7 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 			isStopped = true
 			s.Start = time.Time{}
 			r.amendSilence(e, e.checkpoint.Time, measurement.Epoch)
-			loss.addSilence(e.device.config, traffic.EpochDuration, 0, 0)
+			loss.addSilence(e.device.config, traffic.EpochDuration, meanPackets, 1)
 		case isStopped:
 			r.amendSilence(e, s.Start, measurement.Epoch)
 			r.addSilenceLoss(loss, e, s, measurement.Epoch, end)
@@ -199,12 +205,12 @@ func (r *Receiver) checkExporters(measurement *meter.Measurement, loss *epochLos
 		isExpected[entry.Address] = true
 		silent = append(silent, entry.Address)
 		settings, _ := r.config.findExporter(entry.Address)
-		loss.addSilence(settings, traffic.EpochDuration, 0, 0)
+		loss.addSilence(settings, traffic.EpochDuration, meanPackets, 1)
 	}
 	for _, listed := range r.config.Exporters {
 		if address := listed.Address.Addr(); listed.Address.IsSingleIP() && !isExpected[address] {
 			silent = append(silent, address)
-			loss.addSilence(listed, traffic.EpochDuration, 0, 0)
+			loss.addSilence(listed, traffic.EpochDuration, meanPackets, 1)
 		}
 	}
 	r.addLateStartLoss(loss, measurement.Epoch)
