@@ -85,6 +85,8 @@ type checkpoint struct {
 	Current reading
 	// Settled is the newest earlier reading whose packets Current.Interface certainly includes.
 	Settled reading
+	// Drained is the oldest reading that certainly has the packets of Current.Interface, or nil. Only late counters have one.
+	Drained *reading
 }
 
 // audit compares a program's totals with the counters of its interface. It reports only
@@ -151,7 +153,19 @@ func (a *audit) findCheckpoint(counterDelay time.Duration) *checkpoint {
 		age := current.Time.Sub(earlier.Time)
 		isRefreshed := earlier.Interface != current.Interface
 		if age >= queueDelay && (isRefreshed || age >= counterDelay) {
-			return &checkpoint{Current: current, Settled: earlier}
+			return &checkpoint{Current: current, Settled: earlier, Drained: a.findDrainedReading()}
+		}
+	}
+	return nil
+}
+
+// findDrainedReading returns the first reading that follows the last refresh of late counters by queueDelay or more, or nil.
+func (a *audit) findDrainedReading() *reading {
+	counted := a.getInterfaceTotal()
+	refreshed := a.History[slices.IndexFunc(a.History, func(r reading) bool { return r.Interface == counted })]
+	for _, later := range a.History {
+		if a.HasLateCounters && later.Time.Sub(refreshed.Time) >= queueDelay {
+			return &later
 		}
 	}
 	return nil
@@ -177,7 +191,7 @@ func (a *audit) endInterval(counterDelay time.Duration, maxPacketBytes int64, di
 		return comparison{}, false
 	}
 	startRule, endRule := start.Current.Stack.Counting, a.Start.Current.Stack.Counting
-	ended = comparison{start: start, end: a.Start, maxPacketBytes: maxPacketBytes, direction: direction, rule: startRule.intersect(endRule)}
+	ended = comparison{start: start, end: a.Start, maxPacketBytes: maxPacketBytes, direction: direction, rule: startRule.intersect(endRule), hasLateCounters: a.HasLateCounters && counterDelay != 0}
 	if ended.rule.HasWholeTSO {
 		if countsSegments, isShown := ended.inferDriverCounting(); isShown {
 			a.DriverCountsSegments = countsSegments
@@ -194,6 +208,9 @@ func (a *audit) endInterval(counterDelay time.Duration, maxPacketBytes int64, di
 // readLater returns the program's counts queueDelay or more after the interval.
 func (a *audit) findDifferences(c comparison, readLater func() reading) (unseenCount int64, excess volume) {
 	isProgramShort := func(span comparison) bool {
+		if span.hasLateCounters && span.end.Drained != nil {
+			return span.isProgramShort(*span.end.Drained)
+		}
 		return span.isProgramShort(span.end.Current) && span.isProgramShort(readLater())
 	}
 	// Flooded copies are a lasting difference of a healthy interface, and no counter separates them.

@@ -117,7 +117,7 @@ func TestBurstDuringReadingIsNoExcess(t *testing.T) {
 	} {
 		current.Stack = new(stackReading)
 		end := reading{Segments: burst, Buffers: burst, LaterBuffers: burst, Interface: burst, Stack: new(stackReading)}
-		if compared := (comparison{&checkpoint{Current: current}, &checkpoint{end, end}, 1522, direction, countingRule{}}); compared.isInterfaceShort() {
+		if compared := (comparison{start: &checkpoint{Current: current}, end: &checkpoint{Current: end, Settled: end}, maxPacketBytes: 1522, direction: direction}); compared.isInterfaceShort() {
 			t.Errorf("%s has an excess of %+v, expected none", direction, compared.boundExcess(true))
 		}
 	}
@@ -184,8 +184,9 @@ func TestSingleBurstBelowMarginIsNoProvedLoss(t *testing.T) {
 	}
 }
 
-// This is a documented limit: the driver refreshes its counters every 2 s, and one epoch has a tenth more packets that the program does not see.
-func TestKnownBugAuditMissesLargeBurstWithLateCounters(t *testing.T) {
+// findBurstWithLateCounters returns the loss of four epochs of 100,000 packets, the third of which has burstCount more
+// that the program does not see. The driver refreshes its counters every period tenths of a second, from phase on.
+func findBurstWithLateCounters(t *testing.T, period, phase int, burstCount int64) (lostCount int64) {
 	var a audit
 	current := reading{MaxSegmentCount: 1, Stack: new(stackReading)}
 	var device volume
@@ -194,9 +195,9 @@ func TestKnownBugAuditMissesLargeBurstWithLateCounters(t *testing.T) {
 		current.Segments = current.Segments.add(volume{1000, 100_000})
 		current.Buffers, current.LaterBuffers = current.Segments, current.Segments
 		if device = device.add(volume{1000, 100_000}); tenth == 250 {
-			device = device.add(volume{10_000, 1_000_000})
+			device = device.add(volume{burstCount, 100 * burstCount})
 		}
-		if tenth%20 == 2 {
+		if tenth%period == phase {
 			current.Interface = device
 		}
 		if tenth%5 == 4 || tenth%100 == 0 {
@@ -206,33 +207,50 @@ func TestKnownBugAuditMissesLargeBurstWithLateCounters(t *testing.T) {
 			continue
 		}
 		compared, isEnded := a.endInterval(hardwareCounterDelay, 1522, traffic.Ingress)
-		if isEnded != (tenth > 0) {
-			t.Fatalf("an interval has ended at %d s: %t, expected one at each boundary after the first", tenth/10, isEnded)
-		} else if !isEnded {
-			continue
+		if tenth > 100 && !isEnded {
+			t.Fatalf("no interval has ended at %d s", tenth/10)
+		} else if isEnded {
+			unseenCount, _ := a.findDifferences(compared, func() reading { return current })
+			lostCount += unseenCount
 		}
-		if unseenCount, _ := a.findDifferences(compared, func() reading { return current }); unseenCount != 0 {
-			t.Errorf("the loss is %d: the audit now finds this burst, so make this a regression test and update the known issues", unseenCount)
+	}
+	return lostCount
+}
+
+func TestAuditBoundsABurstOfASeventhWithLateCounters(t *testing.T) {
+	const burstCount = 14_500
+	for _, period := range []int{10, 20, 21} {
+		for phase := range period {
+			if healthy, lostCount := findBurstWithLateCounters(t, period, phase, 0), findBurstWithLateCounters(t, period, phase, burstCount); healthy != 0 || lostCount < burstCount {
+				t.Errorf("period %d, phase %d: the loss is %d, and %d without the burst; expected at least %d, and 0", period, phase, lostCount, healthy, burstCount)
+			}
 		}
 	}
 }
 
-// This test shows an open bug: on the egress of a bridge or VXLAN, flooded copies explain a lasting difference.
-func TestKnownBugAuditMissesLastingDifferenceBesideFloodedCopies(t *testing.T) {
-	link := steadyLink{countsFloodedCopies: true}
-	link.runEpoch(0)
-	for range 20 {
-		if unseenCount, _ := link.runEpoch(10_000); unseenCount != 0 {
-			t.Fatalf("the loss is %d: the audit now finds this difference, so make this a regression test and update the known issues", unseenCount)
+// A reading shows only that a refresh was in the last half second.
+func TestKnownBugAuditMissesBurstOfATwentiethWithLateCounters(t *testing.T) {
+	if lostCount := findBurstWithLateCounters(t, 20, 2, 5000); lostCount != 0 {
+		t.Errorf("the loss is %d: the audit now finds this burst, so make this a regression test and update the known issues", lostCount)
+	}
+}
+
+// The program has missed 40 packets, for which control frames or flooded copies may account.
+func TestBoundsHoldWhatControlFramesAndFloodedCopiesMayHide(t *testing.T) {
+	for direction, stack := range map[traffic.Direction]*stackReading{traffic.Ingress: {ControlFrameRate: 3}, traffic.Egress: {ControlFrameRate: 3, CountsFloodedCopies: true}} {
+		start, end := reading{Time: time.Unix(0, 0), Stack: stack}, reading{Time: time.Unix(10, 0), Interface: volume{40, 4000}, Stack: stack}
+		c := comparison{start: &checkpoint{Current: start, Settled: start}, end: &checkpoint{Current: end, Settled: end}, maxPacketBytes: 1522, direction: direction}
+		if c.isProgramShort(end) || c.boundBurst() != 40 {
+			t.Errorf("%s has a loss: %t, and %d ambiguous packets; expected no loss, and 40", direction, c.isProgramShort(end), c.boundBurst())
 		}
 	}
 }
 
-// A bond or a bridge with STP may exchange 3 control frames a second, and has exchanged none. The program has missed 40 packets.
-func TestKnownBugAllowanceForControlFramesHidesUnseenPackets(t *testing.T) {
-	stack := &stackReading{ControlFrameRate: 3}
+// Each member of a bond may send 3 control frames a second, and has sent none. Another program has sent 40 packets through a member.
+func TestKnownBugControlFramesOfABondHidePacketsThatBypassIt(t *testing.T) {
+	stack := &stackReading{ControlFrameRate: 6}
 	start, end := reading{Time: time.Unix(0, 0), Stack: stack}, reading{Time: time.Unix(10, 0), Interface: volume{40, 4000}, Stack: stack}
-	c := comparison{start: &checkpoint{start, start}, end: &checkpoint{end, end}, maxPacketBytes: 1522, direction: traffic.Ingress}
+	c := comparison{start: &checkpoint{Current: start, Settled: start}, end: &checkpoint{Current: end, Settled: end}, maxPacketBytes: 1522, direction: traffic.Egress}
 	if c.isProgramShort(end) || c.boundBurst() > 0 {
 		t.Error("the audit now finds these packets, so make this a regression test and update the known issues")
 	}

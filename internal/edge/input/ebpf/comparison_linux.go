@@ -1,21 +1,24 @@
 package ebpf
 
 import (
+	"cmp"
+
 	"github.com/rivermark/sketchmon/internal/stats/sketch"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
 // comparison holds the two ends of an audited interval.
 type comparison struct {
-	start, end     *checkpoint
-	maxPacketBytes int64
-	direction      traffic.Direction
-	rule           countingRule
+	start, end      *checkpoint
+	maxPacketBytes  int64
+	direction       traffic.Direction
+	rule            countingRule
+	hasLateCounters bool
 }
 
 // removeMargins returns the comparison that would be right if no packet were in flight, and no counter late.
 func (c comparison) removeMargins() comparison {
-	c.start, c.end = &checkpoint{c.start.Current, c.start.Current}, &checkpoint{c.end.Current, c.end.Current}
+	c.start, c.end = &checkpoint{Current: c.start.Current, Settled: c.start.Current}, &checkpoint{Current: c.end.Current, Settled: c.end.Current}
 	return c
 }
 
@@ -64,7 +67,11 @@ func (c comparison) isProgramShort(later reading) bool {
 // boundUnseen returns the most packets that the interface counted and the program did not.
 func (c comparison) boundUnseen() int64 {
 	start, end := &c.start.Current, &c.end.Current
-	unseen := c.countInterface().add(end.boundBacklog()).subtract(c.rule.countLeast(end).subtract(c.rule.countLeast(start)))
+	first, last := start, end
+	if c.hasLateCounters {
+		first, last = cmp.Or(c.start.Drained, start), &c.end.Settled // The two refreshes lie between those readings.
+	}
+	unseen := c.countInterface().add(end.boundBacklog()).subtract(c.rule.countLeast(last).subtract(c.rule.countLeast(first)))
 	countsSegments := c.rule.CountsSegments || c.rule.SplitsTCP && c.rule.SplitsUDP
 	// The interface's packets may be buffers if the program has seen one, or if they are too long for frames.
 	if fewest := unseen.countPackets(c.maxPacketBytes); countsSegments || end.MaxSegmentCount <= 1 && fewest == unseen.Packets {
@@ -85,12 +92,16 @@ func (c comparison) boundHidden() int64 {
 	return max(min(c.countInterface().Packets, mostCount)-leastCount, 0)
 }
 
-// boundBurst returns the ambiguous packets that hold what an interface with current counters has received and the program
-// has not seen, although packets in flight may explain it.
+// boundBurst returns the ambiguous packets that hold what an interface with current counters has counted and the program
+// has not seen, although packets in flight, control frames or flooded copies may explain it.
 func (c comparison) boundBurst() int64 {
 	start, end := &c.start.Current, &c.end.Current
-	unseen := c.countInterface().subtract(c.rule.countLeast(end).subtract(c.rule.countLeast(start)))
-	if c.direction != traffic.Ingress || unseen.Packets <= c.countTolerance() {
+	countSeen := c.rule.countLeast
+	if c.direction == traffic.Egress {
+		countSeen = c.rule.countMost // The segments that one of several ports may count would widen every bound by most of the traffic.
+	}
+	unseen := c.countInterface().subtract(countSeen(end).subtract(countSeen(start)))
+	if unseen.Packets <= tolerancePackets || c.direction == traffic.Egress && !end.Stack.CountsFloodedCopies {
 		return 0
 	}
 	byteCount := min(unseen.Bytes, unseen.Packets*c.maxPacketBytes)

@@ -336,7 +336,7 @@ func TestAuditOfBondCounters(t *testing.T) {
 		start := reading{Stack: new(stackReading)}
 		end := reading{Time: start.Time.Add(traffic.EpochDuration), Segments: volume{400, 40_000}, Buffers: volume{400, 40_000}, Stack: &test.stack}
 		end.Interface = volume{test.interfaceCount, 100 * test.interfaceCount}
-		compared := comparison{&checkpoint{start, start}, &checkpoint{end, end}, 1522, traffic.Ingress, countingRule{}}
+		compared := comparison{start: &checkpoint{Current: start, Settled: start}, end: &checkpoint{Current: end, Settled: end}, maxPacketBytes: 1522, direction: traffic.Ingress}
 		if actual, excess := new(audit).findDifferences(compared, func() reading { return end }); actual != test.expectedLoss || excess.Packets != 0 {
 			t.Errorf("%s: the loss is %d and the excess %+v, expected %d and none", name, actual, excess, test.expectedLoss)
 		}

@@ -276,7 +276,7 @@ func (c *Capture) finishAudit(a *attachment, readAt time.Time) {
 	if unseenCount == 0 && hiddenCount > 0 {
 		// The program may have been attached for the earlier part of the interval only.
 		hadConsumer := a.HasEarlierConsumer
-		if a.HasEarlierConsumer = a.hasEarlierConsumer(); hadConsumer || a.HasEarlierConsumer {
+		if a.HasEarlierConsumer = a.hasEarlierConsumer(); hadConsumer || a.HasEarlierConsumer || end.Current.Stack.CountsFloodedCopies {
 			c.visitEpochs(start.Current.Time, end.Current.Time.Add(-traffic.ClockTolerance), func(state *epochState) { state.HiddenCount += uint64(hiddenCount) })
 		}
 	}
