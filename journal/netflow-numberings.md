@@ -21,4 +21,4 @@ A gap costs 2 until it is filled, and a number that is used twice costs 8. Each 
 
 ## What remains
 
-Datagrams of 4, 4 and 5 records from softflowd have exactly the numbers of a standard exporter that has lost one record. That stays one marked gap, now only at an edge's first start, since the numbering is stored.
+Datagrams of 4, 4 and 5 records from softflowd have exactly the numbers of a standard exporter that has lost one record. [Its templates](bugs/r5-K13-first-gap-of-softflowd.md) now select its numbering. The other dialects can have one marked gap at an edge's first start.

@@ -22,12 +22,9 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 
 | ID | Bug | Test | What was tried |
 | --- | --- | --- | --- |
-| inputs-19, the rest | Live capture can miss a burst that XDP drops, if the driver refreshes its counters slowly. | `TestKnownBugAuditMissesLargeBurstWithLateCounters` | [Fixed for prompt counters](bugs/r5-inputs-19-burst-below-the-margin.md). With late ones, that allowance makes every bound useless. |
-| J27, D28 | Live capture of a bond, a bridge or a VXLAN device can miss some packets without a mark. | `TestKnownBugAllowanceForControlFramesHidesUnseenPackets`; `TestKnownBugAuditMissesLastingDifferenceBesideFloodedCopies` | No fix was tried. The eBPF program would have to count those frames. |
-| inputs-15, the rest | A crash of an sFlow or NetFlow edge can hide a lost datagram. | `TestKnownBugCrashHidesALossInTheLastSecondOfAnEpoch` | Built and undone: every crash then marked a healthy epoch. |
-| D3, the rest | A NetFlow loss or change of rate that shows over an hour later leaves earlier epochs unmarked. | `TestKnownBugRateThatIsAnnouncedAfterAnHourLeavesEarlierEpochsComplete` | [Evidence now survives restarts](bugs/r5-inputs-1-2-13-15-18-discontinuities.md). No longer reach was tried. |
-| reports-11, the rest | A NetFlow byte counter that wraps to a plausible value is counted short. | `TestKnownBugPlausibleWrapOfAByteCounterIsComplete` | [An evident wrap now degrades the epoch](bugs/r5-reports-3-4-9-11-14-records.md). |
-| inputs-17, the rest | The upper bound for an exporter that has just gone silent assumes its usual load. | `TestKnownBugSilentAgentHasItsUsualLoadUntilItIsDead` | [Going missing at once](silent-streams.md) drops the counts of every edge with an idle link. |
+| inputs-19, the rest | Live capture can miss a burst that XDP drops, if the driver refreshes its counters slowly. | `TestKnownBugAuditMissesBurstOfATwentiethWithLateCounters` | [Narrowed from 25% of an epoch to 15%](bugs/r5-J27-D28-allowances-of-the-audit.md). A proved allowance makes every bound useless. |
+| J27, the rest | Live capture of a bond or a bridge can miss a few packets that bypass it, without a mark. | `TestKnownBugControlFramesOfABondHidePacketsThatBypassIt` | [Bounds now hold the allowances of bridges and VXLAN](bugs/r5-J27-D28-allowances-of-the-audit.md). For every bond, that would widen the bounds of a whole fleet. |
+| reports-11, the rest | A NetFlow byte counter that wraps on an exporter's first jumbo frames can be counted short. | `TestKnownBugWrapOfAnExportersFirstJumboFramesIsComplete` | [Other wraps are now bounded](bugs/r5-reports-11-plausible-wraps.md). Assuming jumbo frames degrades healthy exporters. |
 | operator-2, the rest | After a restore, an edge that is down has the labels of the backup. | `TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown` | [Running edges now declare them again](bugs/r5-operator-2-record-8-labels-after-a-restore.md). |
 | D5 | A recovery with too low a `--shards` gives complete answers without the omitted shard. | Scenario `shard-left-out-by-a-false-count-becomes-a-copy` | No fix was tried. Edges could report the shards that they know. |
 | D15 | A container without `--runtime-directory` can forget its failed first starts, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | No fix was tried. |

@@ -225,6 +225,8 @@ func countMissingEpochs(current *catalog.Catalog, edge *catalog.Edge, answer *qu
 	for _, gap := range answer.Coverage.Missing {
 		switch {
 		case gap.Edge != edge.Name:
+		case gap.IsUnbounded():
+			return 0, nil // The edge has counts in those epochs.
 		case gap.Reason == traffic.ReasonShardUnreachable || gap.Reason == traffic.ReasonShardRefused:
 			return 0, errortype.Errorf(errortype.ErrPeerUnreachable, "it is missing for the reason %s", gap.Reason)
 		default:
