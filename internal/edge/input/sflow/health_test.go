@@ -59,11 +59,12 @@ func replayEpochs(receiver *Receiver, epochCount int, series ...[]timedDatagram)
 func describeEpochs(totals []meter.Totals) string {
 	letters := []byte(strings.Repeat("c", len(totals)))
 	for i, epoch := range totals {
-		if epoch.Missing != "" {
+		switch {
+		case epoch.Missing != "":
 			letters[i] = 'm'
-		} else if epoch.IsLossUnbounded {
+		case epoch.IsLossUnbounded:
 			letters[i] = 'u'
-		} else if epoch.LostPackets > 0 {
+		case epoch.LostPackets > 0:
 			letters[i] = 'd'
 		}
 	}
