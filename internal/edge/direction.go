@@ -45,6 +45,10 @@ func (e *edge) collectEpoch(epoch traffic.Epoch) []meter.Measurement {
 		if *measurement = input.Collect(epoch); measurement.IsLossUnbounded && !e.schemas.getConfiguration().GetAcceptsUnboundedLoss() {
 			measurement.Missing = cmp.Or(measurement.Missing, traffic.ReasonDeadInput)
 		}
+		// The same feature version brings the suffix of colliding names.
+		if marked := e.interfaces.markCollisions(measurement.Interfaces); e.schemas.getConfiguration().GetAcceptsUnboundedLoss() {
+			measurement.Interfaces = marked
+		}
 		// Feature version 4 brings the marks of a clock and of a template, and the totals of interfaces.
 		// Before any configuration the edge keeps the last two, and its summary is held until isReadable.
 		if !e.schemas.acceptsUnverifiedClock() && (e.schemas.getConfiguration() != nil || e.uplink.HasLeader()) {

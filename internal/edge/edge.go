@@ -138,6 +138,7 @@ type edge struct {
 	samples     sampleStore
 	rows        *rowsender.Sender
 	recounts    recountStore
+	interfaces  interfaceRegistry
 	// reporters follows inputs, and detectors has their detectors by direction.
 	reporters []*standingReporter
 	detectors [traffic.DirectionCount]*detector.Detector

@@ -32,12 +32,21 @@ func CheckInterfaceName(name string) error {
 }
 
 // EncodeInterface returns the interface value of name, or None for "". The value is a hash, so it identifies
-// an interface only within one edge, which refuses a collision. It is at most MaxInterfaceValue.
+// an interface only within one edge, which marks the names that collide: see CollisionSuffix. It is at most MaxInterfaceValue.
 func EncodeInterface(name string) uint32 {
 	if name == "" {
 		return None
 	}
 	return uint32(xxhash.Sum64String(name)%MaxInterfaceValue) + 1
+}
+
+// CollisionSuffix follows a name in InterfaceTotals if another interface of the edge has the same value. No name contains it, so
+// the result has a value of its own. Samples have the shared value, and so do not observe the field in such an epoch.
+const CollisionSuffix = "#"
+
+// CutCollisionSuffix returns the interface's name for that of an InterfaceTotal, and whether they differ.
+func CutCollisionSuffix(listedName string) (name string, isColliding bool) {
+	return strings.CutSuffix(listedName, CollisionSuffix)
 }
 
 // MaxInterfaceValue is the largest result of EncodeInterface.
@@ -88,13 +97,18 @@ func (t InterfaceTotals) Contains(value uint32) bool {
 	return slices.ContainsFunc(t, func(total InterfaceTotal) bool { return EncodeInterface(total.Name) == value })
 }
 
+// HasCollision reports whether a name of t has CollisionSuffix.
+func (t InterfaceTotals) HasCollision() bool {
+	return slices.ContainsFunc(t, func(total InterfaceTotal) bool { return strings.HasSuffix(total.Name, CollisionSuffix) })
+}
+
 // IsComplete reports whether t accounts for all of packetCount packets, within the limits on
 // names and their number, and no two of its names have the same value.
 func (t InterfaceTotals) IsComplete(packetCount uint64) bool {
 	values := make([]uint32, len(t))
 	var sum uint64
 	for index, total := range t {
-		if total.Name != "" && CheckInterfaceName(total.Name) != nil {
+		if total.Name != "" && CheckInterfaceName(strings.TrimSuffix(total.Name, CollisionSuffix)) != nil {
 			return false
 		}
 		values[index] = EncodeInterface(total.Name)

@@ -13,20 +13,23 @@ type interfaceCounts struct {
 	name       string
 	value      uint32
 	isSelected bool
-	// hasUnnamed is set once traffic was recorded that totals lacks.
+	// hasUnnamed is set once traffic was recorded whose interface a sample's value does not identify.
 	hasUnnamed bool
 	// sampledBytes sums the lengths of the epoch's samples.
 	sampledBytes uint64
 	// credited is the part of the Recorder's totals that preceded the selection.
 	credited interfaceCount
-	// totals is indexed by value. selected is the entry of the selected interface, or nil if it has none yet.
-	totals   map[uint32]*interfaceCount
-	selected *interfaceCount
+	// totals is indexed by value, and has entryCount entries with their lists. selected is the first with the selected value, or nil.
+	totals     map[uint32]*interfaceCount
+	entryCount int
+	selected   *interfaceCount
 }
 
 type interfaceCount struct {
 	name                                 string
 	packetCount, byteCount, sampledBytes uint64
+	// next is the entry of another name with the same value, or nil.
+	next *interfaceCount
 }
 
 func (c *interfaceCounts) reset() {
@@ -56,20 +59,24 @@ func (r *Recorder) creditInterface() {
 		return
 	}
 	c.credited.packetCount, c.credited.byteCount, c.credited.sampledBytes = r.PacketCount, r.ByteCount, c.sampledBytes
-	if !c.isSelected || c.selected != nil && c.selected.name != c.name || c.selected == nil && len(c.totals) == traffic.MaxInterfaceCount {
+	own := c.selected
+	for ; own != nil && own.name != c.name; own = own.next {
+		c.hasUnnamed = true
+	}
+	if !c.isSelected || own == nil && c.entryCount == traffic.MaxInterfaceCount {
 		c.hasUnnamed = true
 		return
 	}
-	if c.selected == nil {
+	if own == nil {
 		if c.totals == nil {
 			c.totals = map[uint32]*interfaceCount{}
 		}
-		c.selected = &interfaceCount{name: c.name}
-		c.totals[c.value] = c.selected
+		own = &interfaceCount{name: c.name, next: c.selected}
+		c.totals[c.value], c.selected, c.entryCount = own, own, c.entryCount+1
 	}
-	c.selected.packetCount += packetCount
-	c.selected.byteCount += byteCount
-	c.selected.sampledBytes += sampledBytes
+	own.packetCount += packetCount
+	own.byteCount += byteCount
+	own.sampledBytes += sampledBytes
 }
 
 // listUnobserved returns Unobserved, with the interface unless every packet so far has one.
@@ -85,11 +92,13 @@ func (r *Recorder) measureInterfaces() traffic.InterfaceTotals {
 	r.creditInterface()
 	totals := make([]traffic.InterfaceTotal, 0, len(r.interfaces.totals))
 	for _, count := range r.interfaces.totals {
-		byteCount := count.byteCount
-		if r.IsByteCountEstimated {
-			byteCount = uint64(math.Round(float64(count.sampledBytes) / r.settings.Probability))
+		for ; count != nil; count = count.next {
+			byteCount := count.byteCount
+			if r.IsByteCountEstimated {
+				byteCount = uint64(math.Round(float64(count.sampledBytes) / r.settings.Probability))
+			}
+			totals = append(totals, traffic.InterfaceTotal{Name: count.name, PacketCount: count.packetCount, ByteCount: byteCount})
 		}
-		totals = append(totals, traffic.InterfaceTotal{Name: count.name, PacketCount: count.packetCount, ByteCount: byteCount})
 	}
 	return traffic.InterfaceTotals(nil).Add(totals...)
 }

@@ -34,20 +34,3 @@ func TestRecorderDividesTotalsAmongInterfaces(t *testing.T) {
 		}
 	}
 }
-
-// This test shows an open bug, and fails once names with the same EncodeInterface value keep their totals.
-// A summary omits the totals of all interfaces if they lack a packet.
-func TestKnownBugNamesWithOneHashCostAnEdgeItsInterfaces(t *testing.T) {
-	for secondName, expectedCount := range map[string]int{"198.51.100.58/49": 3, "198.51.100.58/1969": 2} {
-		var recorder meter.Recorder
-		recorder.Reset(meter.Settings{Probability: 0.5, Schema: sketch.Schema{Kind: traffic.SketchKeyed}}, 1)
-		for _, name := range []string{"eth0", "198.51.100.58/48", secondName} {
-			recorder.SelectInterface(name)
-			recorder.PacketCount++
-			recorder.ByteCount += 100
-		}
-		if totals := recorder.Measure().Interfaces; len(totals) != expectedCount {
-			t.Errorf("with %s the totals are %v, expected %d interfaces; if all 3 are there, remove the known issue", secondName, totals, expectedCount)
-		}
-	}
-}

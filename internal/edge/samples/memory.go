@@ -154,7 +154,7 @@ func (m *Memory) Commit(measurement sketch.Measurement, digest uint64) {
 		stored.totals = measurement.Totals
 		stored.interfaces = measurement.Interfaces
 		// Only the summary names the values of that field. Without it, a count of "eth0" would miss the samples of "#1a2b3c4d".
-		if !measurement.Interfaces.IsComplete(measurement.PacketCount) {
+		if !measurement.Interfaces.IsComplete(measurement.PacketCount) || measurement.Interfaces.HasCollision() {
 			stored.unobserved = stored.unobserved.With(traffic.Interface)
 		}
 	}

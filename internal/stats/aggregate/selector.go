@@ -53,6 +53,8 @@ type Selector struct {
 	regionLabels, edgeLabels map[string]traffic.Labels
 	// interfaceLabels is indexed by the edge's name and the interface's value.
 	interfaceLabels map[string]map[uint32]traffic.Labels
+	// namedLabels has the same by the names of the edge and of the interface, for those that share their value.
+	namedLabels map[[2]string]traffic.Labels
 
 	// mutex protects selections, which is the cache of Roster.selectEdges.
 	mutex      sync.Mutex
@@ -64,6 +66,7 @@ func NewSelector(subset Subset) *Selector {
 	s := &Selector{
 		Subset: subset, attributes: subset.Grouping.ListAttributes(), conditions: map[string][]string{},
 		regionLabels: map[string]traffic.Labels{}, edgeLabels: map[string]traffic.Labels{}, interfaceLabels: map[string]map[uint32]traffic.Labels{},
+		namedLabels: map[[2]string]traffic.Labels{},
 	}
 	if subset.Regions != "" {
 		s.regions = map[string]bool{}
@@ -113,6 +116,7 @@ func (s *Selector) SetLabels(region, edge, interfaceName string, labels traffic.
 			}
 			key := traffic.EncodeInterface(interfaceName)
 			s.interfaceLabels[edge][key] = s.interfaceLabels[edge][key].Merge(added)
+			s.namedLabels[[2]string{edge, interfaceName}] = s.namedLabels[[2]string{edge, interfaceName}].Merge(added)
 			s.level, s.groupsByInterface = InterfaceLevel, s.groupsByInterface || isGrouped
 		}
 	}
@@ -188,6 +192,22 @@ func (s *Selector) FindGroup(edge *traffic.Edge, value uint32) (group string, is
 		}
 	}
 	return s.formatGroup(edge, s.interfaceLabels[edge.Name][value], name), true
+}
+
+// findCollidingGroup is FindGroup for the value of a name with traffic.CollisionSuffix. isNamed is false if the result needs that name, and it is unknown.
+func (s *Selector) findCollidingGroup(edge *traffic.Edge, value uint32) (group string, isSelected, isNamed bool) {
+	if !s.ReadsInterface(edge) {
+		group, isSelected = s.FindGroup(edge, traffic.None)
+		return group, isSelected, true
+	}
+	if s.findInterfaceName == nil {
+		return "", false, false
+	}
+	listedName, isNamed := s.findInterfaceName(edge.ID, value)
+	name, _ := traffic.CutCollisionSuffix(listedName)
+	labels := s.namedLabels[[2]string{edge.Name, name}]
+	isSelected = isNamed && s.matchesLabels(edge, labels) && (s.interfaces == nil || s.interfaceNames[name])
+	return s.formatGroup(edge, labels, name), isSelected, isNamed
 }
 
 // selectsInterface returns the second result of FindGroup.

@@ -163,7 +163,8 @@ func (r *Router) ListSeenInterfaces(ctx context.Context, search peercall.Interfa
 	for record := range state.Catalog.ScanRecords(r.shard, 0, math.MaxInt64) {
 		regions[record.ID] = append(regions[record.ID], record.Region)
 	}
-	visit := func(id traffic.EdgeID, name string) bool {
+	visit := func(id traffic.EdgeID, listedName string) bool {
+		name, _ := traffic.CutCollisionSuffix(listedName)
 		edge := state.Catalog.Edge(id)
 		if edge == nil {
 			return true
