@@ -174,6 +174,17 @@ func Announce(ctx context.Context, config Config) error {
 	return err
 }
 
+// AwaitStartRecord follows a failed start of a joining host whose RuntimeDirectory may end with the process, as in a container.
+// It is join.Client.AwaitRecord, and also returns when ctx ends while the disk hangs.
+func AwaitStartRecord(ctx context.Context, config Config) {
+	config.applyDefaults()
+	_, _ = wait.StartCall(func() (struct{}, error) {
+		client := config.newJoinClient()
+		client.AwaitRecord(ctx, config.Join.Name, client.FindFirstStart(traffic.EpochAt(config.Now())))
+		return struct{}{}, nil
+	}).Wait(ctx)
+}
+
 // waitForConfiguration lets a declared start count its first epoch with the cluster's schema and at a planned rate.
 func (e *edge) waitForConfiguration(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, e.startTime.Add(configurationTimeout))

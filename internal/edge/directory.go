@@ -82,7 +82,7 @@ func (e *edge) openSpool() (*spool.Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := e.claimDirectory(len(opened.PendingEpochs())); err != nil {
+	if err := e.claimDirectory(opened); err != nil {
 		_ = opened.Close() // Nothing was written.
 		return nil, err
 	}

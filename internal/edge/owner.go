@@ -83,9 +83,11 @@ func findHashSecret(configuration *ingestpb.Configuration) uint64 {
 	return 0
 }
 
-// claimDirectory records the edge as the owner of the data directory. It fails if the pendingCount
-// summaries of its spool are for another cluster. If only a leader can tell, that follows in confirmOwner.
-func (e *edge) claimDirectory(pendingCount int) error {
+// claimDirectory records the edge as the owner of the data directory. It fails if the pending
+// summaries of opened, its spool, are for another cluster. If only a leader can tell, that follows in confirmOwner.
+func (e *edge) claimDirectory(opened *spool.Spool) error {
+	pendingCount := len(opened.PendingEpochs())
+	sender, hasSender := opened.FindLastSender()
 	path := filepath.Join(e.DataDirectory, ownerFileName)
 	// Release 94e35a2e has left no such file.
 	stored, err := removeChecksum(os.ReadFile(path))
@@ -98,6 +100,8 @@ func (e *edge) claimDirectory(pendingCount int) error {
 		e.owner.doubtfulCount = pendingCount
 		e.owner.mutex.Unlock()
 		e.confirmOwner(0) // A disk that hangs lets the leader's configuration arrive first.
+	case pendingCount > 0 && err != nil && hasSender && !sender.IsSameCluster(spool.NewSender(e.Credential.EdgeID, e.Credential.Token, e.Credential.Authority)):
+		return fmt.Errorf("data directory %s has %d undelivered summaries, and has sent its others with another token and authority: delete the directory", e.DataDirectory, pendingCount)
 	case !slices.Equal(stored, encodeOwner(e.Credential)):
 		e.storeOwner(e.Credential)
 	}

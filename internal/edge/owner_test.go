@@ -77,8 +77,7 @@ func TestPendingSummariesWithoutAnOwnerGoOnlyToTheirCluster(t *testing.T) {
 	})
 }
 
-// This test shows an open bug, and fails once such a directory keeps its summaries from another cluster.
-func TestKnownBugSpoolWithoutOwnerAndConfigurationCountsInAnotherCluster(t *testing.T) {
+func TestReceiptsShowTheClusterOfADirectoryWithoutOwnerAndConfiguration(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.setHashSecret(1)
 		f.sleepUntil(14)
@@ -89,12 +88,20 @@ func TestKnownBugSpoolWithoutOwnerAndConfigurationCountsInAnotherCluster(t *test
 			testkit.RequireNoError(t, os.Remove(filepath.Join(f.config.DataDirectory, name)))
 		}
 
-		f.setHashSecret(2)
+		authority, err := pki.NewAuthority()
+		testkit.RequireNoError(t, err)
+		foreign := f.config
+		foreign.Credential.Token, foreign.Credential.Authority = "other", string(authority.Certificate)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := edge.Run(ctx, foreign, meter.New(1514)); err == nil || !strings.Contains(err.Error(), "2 undelivered summaries") {
+			t.Errorf("a credential of another cluster gives %v, expected a refusal that counts the summaries", err)
+		}
+
+		f.config.Credential.Token = "rotated"
 		f.setAllSilent(false)
 		f.startEdge()
 		f.sleepUntil(64)
-		if header := f.findHeader(1); header.Missing != covered {
-			t.Errorf("epoch 1 has the reason %q in the other cluster, so the bug is gone: remove its known issue", header.Missing)
-		}
+		f.expectReasons(traffic.ReasonStartedMidEpoch, covered, covered)
 	})
 }

@@ -106,6 +106,25 @@ def join_is_dated_from_a_start_that_left_no_record_in_the_data_directory(cluster
 
 
 @case()
+def container_is_missing_from_a_failed_start_in_an_outage(cluster):
+    """The container has its own /dev/shm, and is started again whenever it exits."""
+    start_fleet(cluster, "abc")
+    mount_disk("data-host", "4m")
+    fill_disk("data-host")
+    first_epoch = cluster.wait_for_complete_epoch() + 2
+    sleep_until(first_epoch - 1, 7)
+    cluster.stop_processes(*"abc")
+    container = 'unshare --pid --fork --kill-child --mount sh -c \'mount -t tmpfs shm /dev/shm && exec "$@"\' sh "$@"'
+    cluster.start_process("host", "sh", "-c", f"while true; do {container}; sleep 1; done", "sh", cluster.binary, *EDGE_COMMAND)
+    sleep_until(first_epoch + 2, 2)
+    cluster.start_coordinators()
+    cluster.wait_until_ready()
+    time.sleep(20)
+    for epoch in first_epoch, first_epoch + 1:
+        expect_missing_host(cluster.count_packets(epoch))
+
+
+@case()
 def known_bug_another_user_who_reads_the_token_adds_a_refused_host(cluster):
     """Once this fails because the answer is complete, invert it and remove the known issue."""
     start_fleet(cluster)

@@ -39,6 +39,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		if !isStarted {
 			announceHost(ctx, config, logger)
 		}
+		if err != nil {
+			awaitStartRecord(ctx, config, logger)
+		}
 	}()
 	if err := config.validate(); err != nil {
 		return err

@@ -113,6 +113,15 @@ func announceHost(ctx context.Context, config Config, logger *slog.Logger) {
 func ReportFailedStart(ctx context.Context, config Config, logger *slog.Logger) {
 	recordStart(config)
 	announceHost(ctx, config, logger)
+	awaitStartRecord(ctx, config, logger)
+}
+
+// awaitStartRecord keeps the process of a failed start running while only the default runtime directory has that start.
+// That applies to process 1, whose exit ends its container and the directory.
+func awaitStartRecord(ctx context.Context, config Config, logger *slog.Logger) {
+	if host, isJoining := config.newHostConfig(logger); isJoining && config.Pcap.Path == "" && config.RuntimeDirectory == "" && os.Getpid() == 1 && ctx.Err() == nil {
+		edge.AwaitStartRecord(ctx, host)
+	}
 }
 
 // Leave ends the coverage of a host whose edge is stopped, if its leave file exists. Otherwise it does nothing.

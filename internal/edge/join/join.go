@@ -15,7 +15,11 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
+	"time"
 
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/rivermark/sketchmon/internal/edge/uplink"
@@ -23,6 +27,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/pki"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 )
 
@@ -125,7 +130,7 @@ func (c Client) StoreRequest(name string, start Start) error {
 func (c Client) MayHaveIdentity() bool {
 	return slices.ContainsFunc([]string{credentialFileName, requestFileName}, func(name string) bool {
 		_, err := os.Stat(filepath.Join(c.Directory, name))
-		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
+		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR)
 	})
 }
 
@@ -137,6 +142,40 @@ func (c Client) SendWithoutCredential(ctx context.Context, name string, start St
 	cancel() // sendRequest still makes one call.
 	_, _, err := c.sendRequest(ctx, &request{Name: cmp.Or(name, host), Start: start}, false)
 	return err
+}
+
+// AwaitRecord returns once a later process can date the host from start without RuntimeDirectory: when Directory has
+// that start or an identity, or a coordinator has answered SendWithoutCredential. It also returns when ctx ends, or without a usable token file.
+func (c Client) AwaitRecord(ctx context.Context, name string, start Start) {
+	c.RuntimeDirectory = ""
+	waitLog := rate.Sometimes{Interval: time.Minute}
+	for delay := minRetryDelay; !c.MayHaveIdentity(); delay = min(2*delay, maxRetryDelay) {
+		if _, err := credential.LoadJoinToken(c.TokenFile); err != nil {
+			return
+		}
+		saveErr := c.saveStart(recordedStart{Start: start})
+		if saveErr == nil {
+			return
+		}
+		err := c.SendWithoutCredential(ctx, name, start)
+		if err == nil || hasRefusal(err) {
+			return
+		}
+		waitLog.Do(func() {
+			c.Logger.Error("the edge cannot start, and exits once its data directory or a coordinator has recorded that", "disk_error", saveErr, "error", err)
+		})
+		if !wait.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+// hasRefusal reports whether err has a coordinator's decision on a join.
+func hasRefusal(err error) bool {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		return slices.ContainsFunc(joined.Unwrap(), hasRefusal)
+	}
+	return status.Code(err) == codes.PermissionDenied || status.Code(err) == codes.InvalidArgument
 }
 
 // Join returns the stored credential. Without one it sends the request of Begin, and retries until ctx ends.

@@ -66,7 +66,7 @@ func TestRuntimeDirectoryDatesAJoinFromAStartWithAnotherDataDirectory(t *testing
 	}
 }
 
-// This test shows an open bug. Each start of a container has a new RuntimeDirectory by default.
+// This test shows an open bug. Each start of a container has a new RuntimeDirectory by default, and only its process 1 calls AwaitRecord.
 func TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory(t *testing.T) {
 	client := Client{Directory: filepath.Join(testkit.WriteFile(t, "file", ""), "data"), RuntimeDirectory: t.TempDir()}
 	client.RecordFailedStart(100)

@@ -3,7 +3,8 @@ package spool
 import "github.com/rivermark/sketchmon/internal/contract"
 
 // A backlog has no limit of its own on a summary while it takes less than the spool's limit divided by unlimitedBacklogDivisor.
-const unlimitedBacklogDivisor = 2
+// The totals of interfaces can lower that, down to the limit divided by minUnlimitedDivisor.
+const unlimitedBacklogDivisor, minUnlimitedDivisor = 2, 16
 
 // The last part of the spool, its limit divided by reserveDivisor, is for the smallest summaries. By default it holds a day of those.
 const reserveDivisor = 8
@@ -23,7 +24,12 @@ func (s *Spool) ComputeByteLimit(exactBytes int) int {
 		size := s.entries[index].size
 		pendingBytes, pendingCount = pendingBytes+size, pendingCount+min(size, 1)
 	}
-	if pendingBytes < s.limitBytes/unlimitedBacklogDivisor {
+	unlimitedBytes := s.limitBytes / unlimitedBacklogDivisor
+	// If a whole day can have exactBytes, the limit starts early enough for that.
+	if s.limitBytes-MaxEpochCount*int64(exactBytes) >= s.limitBytes/minUnlimitedDivisor {
+		unlimitedBytes = min(unlimitedBytes, s.limitBytes-(MaxEpochCount-pendingCount)*int64(exactBytes)-contract.MaxSummaryBytes)
+	}
+	if pendingBytes < max(unlimitedBytes, s.limitBytes/minUnlimitedDivisor) {
 		return contract.MaxSummaryBytes
 	}
 	// Once the day is full, each summary displaces the oldest, and gets an equal share.

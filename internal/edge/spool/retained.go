@@ -30,7 +30,12 @@ func NewSender(edge traffic.EdgeID, token, authority string) Sender {
 // IsSameEdge reports whether both credentials belong to one edge of one cluster. Every cluster numbers its edges
 // from 1, so Edge is not enough. A rotation keeps the authority, and a replacement of the authority keeps the token.
 func (s Sender) IsSameEdge(other Sender) bool {
-	return s.Edge == other.Edge && (s.TokenChecksum == other.TokenChecksum || s.AuthorityChecksum == other.AuthorityChecksum)
+	return s.Edge == other.Edge && s.IsSameCluster(other)
+}
+
+// IsSameCluster is IsSameEdge for any two edges.
+func (s Sender) IsSameCluster(other Sender) bool {
+	return s.TokenChecksum == other.TokenChecksum || s.AuthorityChecksum == other.AuthorityChecksum
 }
 
 // Receipt states who has answered a summary, and when.
@@ -101,6 +106,16 @@ func (s *Spool) SelectRefill(isLost func(Receipt) bool) (refillCount int) {
 		s.retained[index].isRefill = isLost(s.retained[index].receipt)
 	}
 	return len(s.listRefills())
+}
+
+// FindLastSender returns the sender in the receipt of the newest retained summary, if there is one.
+func (s *Spool) FindLastSender() (_ Sender, exists bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.retained) == 0 {
+		return Sender{}, false
+	}
+	return s.retained[len(s.retained)-1].receipt.Sender, true
 }
 
 // IsRetained reports whether the spool has a summary of epoch that a shard has answered.

@@ -297,7 +297,7 @@ func TestByteLimitFitsADayOfAnyLoad(t *testing.T) {
 
 func TestExactTotalsOutlastTablesButDisplaceNoEpoch(t *testing.T) {
 	const limitBytes, summaryBytes = 256 << 20, 300_000
-	for exactBytes, expectedCount := range map[int]int{18_000: 6200, 100_000: 1400} {
+	for exactBytes, expectedCount := range map[int]int{18_000: MaxEpochCount, 29_000: MaxEpochCount, 40_000: 2900, 100_000: 1400} {
 		spool, exactCount := &Spool{limitBytes: limitBytes}, 0
 		for epoch := range traffic.Epoch(MaxEpochCount) {
 			byteLimit := spool.ComputeByteLimit(exactBytes)

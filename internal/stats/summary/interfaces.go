@@ -57,7 +57,7 @@ func (h *Header) readInterfaces(r *reader) traffic.InterfaceTotals {
 	var previous string
 	for ; count > 0 && r.err == nil; count-- {
 		name := previous[:r.readUvarint("shared length of an interface name", 0, uint64(len(previous)))] +
-			string(r.readSection("interface name", traffic.MaxInterfaceNameBytes+len(traffic.CollisionSuffix)))
+			string(r.readSection("interface name", uint64(traffic.MaxInterfaceNameBytes+len(traffic.CollisionSuffix))))
 		if len(totals) > 0 && name <= previous {
 			r.fail("interface %q follows %q", name, previous)
 		}
