@@ -27,6 +27,9 @@ const (
 	estimatedBytesMarker
 )
 
+// collidingBit is set in the Value of an interface whose listed name has traffic.CollisionSuffix. Only that name tells whether it is selected.
+const collidingBit = 1 << 33
+
 // reasonNotObserved is pull.ReasonNotObserved.
 const reasonNotObserved traffic.Reason = "field_not_observed"
 
@@ -88,9 +91,12 @@ func appendTotals(entries []summary.Entry, h *summary.Header) ([]summary.Entry, 
 	}
 	totals, isObserved := h.ListInterfaces()
 	for _, total := range totals {
-		addTotal(uint64(traffic.EncodeInterface(total.Name)), total.PacketCount, total.ByteCount)
+		value := uint64(traffic.EncodeInterface(total.Name))
+		if _, isColliding := traffic.CutCollisionSuffix(total.Name); isColliding {
+			value |= collidingBit
+		}
+		addTotal(value, total.PacketCount, total.ByteCount)
 	}
-	slices.SortFunc(entries[start:], func(a, b summary.Entry) int { return a.Key.Compare(b.Key) })
 	if !isObserved {
 		addTotal(unobservedMarker, h.PacketCount, h.ByteCount)
 	}
@@ -104,13 +110,14 @@ func appendTotals(entries []summary.Entry, h *summary.Header) ([]summary.Entry, 
 	}
 	addMarker(estimatedPacketsMarker, h.IsPacketCountEstimated)
 	addMarker(estimatedBytesMarker, h.IsByteCountEstimated)
+	slices.SortFunc(entries[start:], func(a, b summary.Entry) int { return a.Key.Compare(b.Key) })
 	return entries, scopes
 }
 
 // SumTotals returns the counted traffic in entries, which are of a totals table.
 func SumTotals(entries []summary.Entry) (sum summary.Counts) {
 	for index := range entries {
-		if entries[index].Key.Value <= unobservedMarker {
+		if value := entries[index].Key.Value; value <= unobservedMarker || value&collidingBit != 0 {
 			sum.Accumulate(&entries[index].Counts)
 		}
 	}
@@ -228,12 +235,24 @@ func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRan
 			}
 			for _, entry := range totals.counts {
 				value := uint32(entry.Key.Value)
-				if !selector.selectsInterface(edge, value) {
+				group, isFound := "", false
+				if entry.Key.Value&collidingBit != 0 {
+					var isNamed bool
+					if group, isFound, isNamed = selector.findCollidingGroup(edge, value); !isNamed && tally.Missing[edge.ID].EpochCount == 0 {
+						tally.AddMissing(edge, reasonNotObserved, epochCount)
+					}
+					if !isFound {
+						continue
+					}
+					isFound = groups == nil || slices.Contains(groups, group)
+				} else if !selector.selectsInterface(edge, value) {
 					continue
+				} else {
+					group, isFound = findGroup(edge, value)
 				}
 				totals.scopes.Packets.Total += entry.Packets.Value
 				totals.scopes.Bytes.Total += entry.Bytes.Value
-				if group, isFound := findGroup(edge, value); isFound {
+				if isFound {
 					builder.AddEntry(group, summary.Entry{Counts: entry.Counts}, traffic.Tuple{})
 				}
 			}
