@@ -105,3 +105,22 @@ func TestReceiptsShowTheClusterOfADirectoryWithoutOwnerAndConfiguration(t *testi
 		f.expectReasons(traffic.ReasonStartedMidEpoch, covered, covered)
 	})
 }
+
+// This test shows an open bug, and fails once such a directory refuses another cluster's credential.
+func TestKnownBugDirectoryWithoutOwnerThatWasNeverAnsweredTakesAnyCredential(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.stopEdge()
+		f.setAllSilent(true)
+		f.config.DataDirectory = t.TempDir()
+		f.startEdge()
+		f.sleepUntil(34)
+		f.stopEdge()
+		testkit.RequireNoError(t, os.Remove(filepath.Join(f.config.DataDirectory, "owner")))
+
+		authority, err := pki.NewAuthority()
+		testkit.RequireNoError(t, err)
+		f.config.Credential.Token, f.config.Credential.Authority = "other", string(authority.Certificate)
+		f.startEdge() // The fixture reports an error of Run.
+		f.sleepUntil(44)
+	})
+}

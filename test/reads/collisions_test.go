@@ -62,3 +62,23 @@ func TestInterfacesWithOneHashKeepTheirOwnTotals(t *testing.T) {
 		}
 	})
 }
+
+// Once the second interface has its own name, expect that, and delete the known issue.
+func TestKnownBugInterfaceTakesTheNameOfAnEarlierRunsWithItsHash(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		const first, second = "198.51.100.58/48", "198.51.100.58/1969"
+		f := &fleet{t: t, Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 1})}
+		flows := listFlows(0, 0)[:1]
+		flows[0].Interface = first
+		host := f.startHost("fra-1", api.NewEdge{Region: "fra"}, func(traffic.Epoch) []testcluster.Flow { return flows })
+		time.Sleep(time.Minute)
+		host.Stop()
+		flows[0].Interface = second
+		host.Start()
+		time.Sleep(time.Minute)
+		if answer := must(f.query("dimension=interface")); answer.Partial || answer.Results[0].Key != first {
+			t.Errorf("the results are %+v, and partial is %t; if they name %s, the bug is gone", answer.Results, answer.Partial, second)
+		}
+	})
+}
