@@ -236,7 +236,8 @@ func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRan
 			for _, entry := range totals.counts {
 				value := uint32(entry.Key.Value)
 				group, isFound := "", false
-				if entry.Key.Value&collidingBit != 0 {
+				switch {
+				case entry.Key.Value&collidingBit != 0:
 					var isNamed bool
 					if group, isFound, isNamed = selector.findCollidingGroup(edge, value); !isNamed && tally.Missing[edge.ID].EpochCount == 0 {
 						tally.AddMissing(edge, reasonNotObserved, epochCount)
@@ -245,10 +246,10 @@ func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRan
 						continue
 					}
 					isFound = groups == nil || slices.Contains(groups, group)
-				} else if !selector.selectsInterface(edge, value) {
-					continue
-				} else {
+				case selector.selectsInterface(edge, value):
 					group, isFound = findGroup(edge, value)
+				default:
+					continue
 				}
 				totals.scopes.Packets.Total += entry.Packets.Value
 				totals.scopes.Bytes.Total += entry.Bytes.Value
