@@ -8,7 +8,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | --- | --- | --- | --- |
 | leads-3, the rest | An edge that has never had a customer map loses its counts by customer if its program names the customers, or if the map changes before it gets one. | `TestKnownBugEdgeWithoutAnyMapLosesItsNamedCustomers` | [The other epochs are now counted again](recounts.md). A sample has no room for a name, and coordinators send no earlier map. |
 | K7, the rest | A shard that gets a new customer map late has only bounds for the customers that it changed. So has a busy edge late in an outage. | Scenario `late-map-costs-only-the-changed-customers`; `TestRowsOfAnUnchangedCustomerOutlastALateMap` | [A cut-off edge now counts again](recounts.md). A cut-off shard has acknowledged the summaries. |
-| K5, J21 | Edges do not find a cluster of one shard that is recovered at new addresses, and drop their counts after a day. | Scenario `limit-edges-lose-the-only-shard-at-new-addresses` | [Other shards tell the edges](bugs/edges-lose-a-shard-at-new-addresses.md), but a lone shard has none. |
+| K5, J21, the rest | Edges do not find a cluster of one shard that is recovered at new addresses, and drop their counts after three days. | Scenario `limit-edges-lose-the-only-shard-at-new-addresses` | [They now keep them for longer](bugs/r5-K5-spool-outlasts-a-day.md). A lone shard has no other that could tell them. |
 | K11 | An edge that is lost for good lacks the sample rows of its last 80 seconds. | Scenario `limit-lost-edge-lacks-its-last-rows` | Only that edge has the unsent rows. |
 | J8 | A restore can lose the last sample rows of a host that has left. | Scenario `limit-restore-loses-hinted-rows` | No fix was tried: no other copy exists. |
 | limits-9 | An edge loses the totals of its interfaces if two of their names have the same hash. | `TestKnownBugNamesWithOneHashCostAnEdgeItsInterfaces` | No fix was tried. It changes the summary's format. |
@@ -25,7 +25,6 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | inputs-19, the rest | Live capture can miss a burst that XDP drops, if the driver refreshes its counters slowly. | `TestKnownBugAuditMissesBurstOfATwentiethWithLateCounters` | [Narrowed from 25% of an epoch to 15%](bugs/r5-J27-D28-allowances-of-the-audit.md). A proved allowance makes every bound useless. |
 | J27, the rest | Live capture of a bond or a bridge can miss a few packets that bypass it, without a mark. | `TestKnownBugControlFramesOfABondHidePacketsThatBypassIt` | [Bounds now hold the allowances of bridges and VXLAN](bugs/r5-J27-D28-allowances-of-the-audit.md). For every bond, that would widen the bounds of a whole fleet. |
 | reports-11, the rest | A NetFlow byte counter that wraps on an exporter's first jumbo frames can be counted short. | `TestKnownBugWrapOfAnExportersFirstJumboFramesIsComplete` | [Other wraps are now bounded](bugs/r5-reports-11-plausible-wraps.md). Assuming jumbo frames degrades healthy exporters. |
-| operator-2, the rest | After a restore, an edge that is down has the labels of the backup. | `TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown` | [Running edges now declare them again](bugs/r5-operator-2-record-8-labels-after-a-restore.md). |
 | D5 | A recovery with too low a `--shards` gives complete answers without the omitted shard. | Scenario `shard-left-out-by-a-false-count-becomes-a-copy` | No fix was tried. Edges could report the shards that they know. |
 | D15 | A container without `--runtime-directory` can forget its failed first starts, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | No fix was tried. |
 | J1, the rest | A damaged data directory can deliver its counts to another cluster. | `TestKnownBugSpoolWithoutOwnerAndConfigurationCountsInAnotherCluster` | [Fixed while either file remains](bugs/r5-core-9-spool-without-an-owner.md). |

@@ -142,6 +142,8 @@ type Catalog struct {
 	// labels is indexed by LabelTarget.encodeKey, and copied on write.
 	labels       *btree.Map[string, labelRecord]
 	labelVersion uint64
+	// unverifiedIDs has the edges for which HasUnverifiedLabels holds, and is copied on write.
+	unverifiedIDs *btree.Set[traffic.EdgeID]
 	// apiTokens is indexed by APIToken.TokenHash, and copied on write.
 	apiTokens *btree.Map[string, APIToken]
 	// labelEpochs is indexed by the label's name, and replaced rather than modified.
@@ -158,6 +160,8 @@ func New() *Catalog {
 		joinTokens: map[string]JoinToken{},
 		labels:     new(btree.Map[string, labelRecord]),
 		apiTokens:  new(btree.Map[string, APIToken]),
+
+		unverifiedIDs: new(btree.Set[traffic.EdgeID]),
 	}
 }
 
@@ -166,7 +170,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone := *c
 	clone.roster = c.clone()
 	clone.shards = maps.Clone(c.shards)
-	clone.labels = c.labels.Copy()
+	clone.labels, clone.unverifiedIDs = c.labels.Copy(), c.unverifiedIDs.Copy()
 	clone.apiTokens = c.apiTokens.Copy()
 	return &clone
 }

@@ -72,6 +72,8 @@ type Change struct {
 
 	// Labels replace those of their targets at once. They need feature version 4.
 	Labels []LabelSet `json:"labels,omitempty"`
+	// VerifiedEdges have declared their labels since a recovery. They need feature version 5.
+	VerifiedEdges []traffic.EdgeID `json:"verified_edges,omitempty"`
 	// HasInheritedLabels makes InheritedLabels replace all the labels of the names of AddedEdges. It needs feature version 4.
 	HasInheritedLabels bool       `json:"has_inherited_labels,omitempty"`
 	InheritedLabels    []LabelSet `json:"inherited_labels,omitempty"`
@@ -139,7 +141,7 @@ func (c Change) IsBranchBefore(version uint64) bool {
 func (c Change) IsEmpty() bool {
 	return c.Audit == nil && len(c.APITokens) == 0 && c.Fencing == nil && c.AlertRules == nil && len(c.AddedRelays)+len(c.RemovedRelays) == 0 &&
 		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
-		len(c.Shards)+len(c.JoinTokens)+len(c.Labels)+len(c.Amendments) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
+		len(c.Shards)+len(c.JoinTokens)+len(c.Labels)+len(c.VerifiedEdges)+len(c.Amendments) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
 		c.AnnouncedEpoch == 0 && !c.EndsAnnouncement && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
 }
 
@@ -203,6 +205,7 @@ func (c *Catalog) Apply(change Change) error {
 	c.applyJoinTokens(change)
 	c.applyRelays(change)
 	c.applyLabels(change)
+	c.applyVerification(change)
 	c.applyAmendments(change)
 	if len(change.RedatedEdges) > 0 {
 		c.redateEdges(change)

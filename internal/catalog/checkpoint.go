@@ -51,6 +51,7 @@ type checkpointSettings struct {
 	Relays                                                   []Relay                      `json:",omitempty"`
 	RelayVersions                                            map[string]uint64            `json:",omitempty"`
 	Amendments                                               Amendments                   `json:",omitempty"`
+	UnverifiedIDs                                            []traffic.EdgeID             `json:",omitempty"`
 	Announcement                                             Announcement
 	PrunedEpoch                                              traffic.Epoch
 }
@@ -97,7 +98,7 @@ func (c *Catalog) EncodeCheckpoint() ([][]byte, error) {
 		JoinTokens: c.joinTokens, RegionShards: c.regionShards, RegionEdgeCounts: c.regionEdgeCounts, Moves: c.moves, UndatedUpdates: c.undatedUpdates,
 		EdgeFences: c.edgeFences, AlertRules: c.alertRules, Labels: c.labels.Values(), LabelVersion: c.labelVersion, LabelEpochs: c.labelEpochs,
 		Relays: c.relays, RelayVersions: c.relayVersions, Amendments: c.amendments,
-		APITokens:    c.ListAPITokens(),
+		APITokens: c.ListAPITokens(), UnverifiedIDs: c.unverifiedIDs.Keys(),
 		Announcement: c.announcement, PrunedEpoch: c.prunedEpoch, Recoveries: c.recoveries, LostJoins: c.lostJoins, ReplacedMaps: c.replacedMaps,
 	})
 	parallel.Run(len(parts)-1, func(task int) {
@@ -147,6 +148,10 @@ func DecodeCheckpoint(parts [][]byte) (*Catalog, error) {
 	c.labels, c.labelVersion, c.labelEpochs = new(btree.Map[string, labelRecord]), settings.LabelVersion, settings.LabelEpochs
 	c.apiTokens = new(btree.Map[string, APIToken])
 	c.setAPITokens(settings.APITokens)
+	c.unverifiedIDs = new(btree.Set[traffic.EdgeID])
+	for _, id := range settings.UnverifiedIDs {
+		c.unverifiedIDs.Load(id)
+	}
 	for _, record := range settings.Labels {
 		c.labels.Set(record.encodeKey(), record)
 	}

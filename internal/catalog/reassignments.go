@@ -141,11 +141,12 @@ func (c *Catalog) ListReassignedIDs(first traffic.Epoch, digest uint64) (ids *ro
 	return roaring.FastOr(sets...), linkedIndex <= c.schemas.findIndex(first) && slices.ContainsFunc(c.schemas[linkedIndex:], hasDigest)
 }
 
-// addReassignments returns customers, which has at most its reassignment from the newest map, as a schema from firstEpoch states it.
+// addReassignments returns customers, which has at most its reassignments from the newest map and from other encodings of itself, as a schema from firstEpoch states it.
 // An edge may count under a pending map that this schema replaces, and the map before those remains its predecessor.
 func (c *Catalog) addReassignments(customers CustomerMap, firstEpoch traffic.Epoch) CustomerMap {
 	newest := c.NewestSchema().Customers
 	step, exists := customers.findReassignment(newest.Digest)
+	equivalents := slices.DeleteFunc(slices.Clone(customers.Reassignments), func(r Reassignment) bool { return r.Digest == newest.Digest })
 	if customers.Reassignments = nil; c.FeatureVersion() < FifthFeatureVersion || !exists {
 		return customers
 	}
@@ -162,6 +163,6 @@ func (c *Catalog) addReassignments(customers CustomerMap, firstEpoch traffic.Epo
 		}
 	}
 	// The oldest maps are those that have been in force.
-	customers.Reassignments = slices.Delete(list, 1, max(1, len(list)-maxReassignmentCount+1))
+	customers.Reassignments = append(slices.Delete(list, 1, max(1, len(list)-maxReassignmentCount+1)), equivalents...)
 	return customers
 }

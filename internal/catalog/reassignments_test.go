@@ -6,6 +6,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -47,5 +48,19 @@ func TestLosingIDsFollowEveryMapThatAnEdgeMayHave(t *testing.T) {
 		if actual := fmt.Sprint(c.ListReassignedIDs(first, 6)); actual != expected {
 			t.Errorf("from epoch %d, ListReassignedIDs returns %s, expected %s", first-start, actual, expected)
 		}
+	}
+}
+
+func TestRepeatedMapAlsoCoversItsOtherEncoding(t *testing.T) {
+	const backupEpoch, splitDigest, unsplitDigest = 100, 2, 3
+	c := newShardedCatalog(t)
+	setMap(t, c, 1, backupEpoch-10)
+	applyChange(t, c, prepareRecovery(t, c, backupEpoch, backupEpoch+50, 0))
+	reassignments := []Reassignment{NewReassignment(1, roaring.BitmapOf(1), roaring.New()), NewReassignment(unsplitDigest, roaring.New(), roaring.New())}
+	change, err := c.PrepareBackdatedMap(CustomerMap{Digest: splitDigest, Reassignments: reassignments}, backupEpoch+10)
+	testkit.RequireNoError(t, err)
+	applyChange(t, c, change)
+	if actual := fmt.Sprint(c.FindLosingIDs(backupEpoch+20, unsplitDigest)); actual != "{}" {
+		t.Errorf("the other encoding has the losing IDs %s, expected none", actual)
 	}
 }

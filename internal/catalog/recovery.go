@@ -109,6 +109,8 @@ type Confirmation struct {
 // Backdating is the command that makes Change.Schema apply from FirstEpoch, which may have closed. It needs feature version 4.
 type Backdating struct {
 	FirstEpoch traffic.Epoch `json:"first_epoch"`
+	// FormerEpoch, unless 0, is the date that FirstEpoch corrects, and later schemas then remain. It needs feature version 5.
+	FormerEpoch traffic.Epoch `json:"former_epoch,omitempty"`
 }
 
 // RestoredShard is a shard that PrepareActivation activates.
@@ -235,7 +237,32 @@ func (c *Catalog) PrepareBackdatedMap(customers CustomerMap, firstEpoch traffic.
 	case isRepeated && newest.FirstEpoch < *c.unconfirmedEpoch:
 		return Change{}, fmt.Errorf("%w: that map is not lost; it applies from %s", ErrConflict, formatStart(newest.FirstEpoch))
 	}
-	return Change{Schema: newest.replaceCustomers(c.addReassignments(customers, firstEpoch)), Backdating: &Backdating{firstEpoch}}, c.checkRecoveryFeatures()
+	return Change{Schema: newest.replaceCustomers(c.addReassignments(customers, firstEpoch)), Backdating: &Backdating{FirstEpoch: firstEpoch}}, c.checkRecoveryFeatures()
+}
+
+// ListRedatableSchemas returns the repeated schemas that could start in firstEpoch instead, and that another follows.
+func (c *Catalog) ListRedatableSchemas(firstEpoch traffic.Epoch) (schemas []Schema) {
+	if c.unconfirmedEpoch == nil || firstEpoch < *c.unconfirmedEpoch || c.FeatureVersion() < FifthFeatureVersion {
+		return nil
+	}
+	inForce := c.schemas.findIndex(firstEpoch)
+	for index := max(inForce, 1); index <= min(inForce+1, len(c.schemas)-2); index++ {
+		if c.schemas[index].FirstEpoch >= *c.unconfirmedEpoch && c.schemas[index-1].FirstEpoch < firstEpoch {
+			schemas = append(schemas, c.schemas[index].Value)
+		}
+	}
+	return schemas
+}
+
+// PrepareRedatedMap returns the change that makes schema, a result of ListRedatableSchemas, start in firstEpoch.
+func (c *Catalog) PrepareRedatedMap(schema Schema, firstEpoch traffic.Epoch) (Change, error) {
+	switch isSame := func(other Schema) bool { return other.FirstEpoch == schema.FirstEpoch }; {
+	case schema.FirstEpoch == firstEpoch:
+		return Change{}, nil
+	case !slices.ContainsFunc(c.ListRedatableSchemas(firstEpoch), isSame):
+		return Change{}, fmt.Errorf("%w: the roster was confirmed, or a map was set, during this call", ErrConflict)
+	}
+	return Change{Schema: &schema, Backdating: &Backdating{firstEpoch, schema.FirstEpoch}}, nil
 }
 
 // applySchema applies change.Schema, with any Backdating.
@@ -244,6 +271,11 @@ func (c *Catalog) applySchema(change Change) {
 	schema.FirstEpoch = change.FirstEpoch
 	if change.Backdating != nil {
 		schema.FirstEpoch = change.Backdating.FirstEpoch
+		if formerEpoch := change.Backdating.FormerEpoch; formerEpoch != 0 {
+			c.schemas, c.schemaVersion = slices.Clone(c.schemas), c.version
+			c.schemas[c.schemas.findIndex(formerEpoch)] = fromEpoch[Schema]{schema.FirstEpoch, schema}
+			return
+		}
 		if last := len(c.schemas) - 1; last > 0 && c.schemas[last].Value.Customers.Digest == schema.Customers.Digest {
 			c.schemas = c.schemas[:last]
 		}

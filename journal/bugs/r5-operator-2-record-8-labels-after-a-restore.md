@@ -12,4 +12,12 @@
 
 **Cost.** One call from each edge after a recovery. A declaration after every configuration, as suggested, would cost that at each new map or address.
 
-**What remains.** An edge that is down during the recovery has the backup's labels until it returns. Labels apply to the past, so its answers are then right again, unless it never returns.
+## An edge that is down during the recovery
+
+It kept the backup's labels, unmarked. No other copy exists, so the answer cannot be corrected.
+
+The activation of shard 0 now lists every edge as unverified, if any edge declares a label. A declaration or a removal deletes it from that list. An answer that reads labels is `roster_unconfirmed` while its layer and region have such an edge, if it starts before the recovery. My first version also marked later epochs, and no alert by label would then have resolved. Test: `TestRestoreMarksAnswersByLabelUntilAnEdgeThatIsDownReturnsOrIsRemoved`.
+
+Each edge's declaration is now a change after a recovery, so a coordinator commits concurrent ones together.
+
+A mark that outlasts the removal was rejected: with autoscaling, every restore would make all earlier reports by label partial for good. A removed edge so keeps the backup's labels, like any lost change that nobody repeats.

@@ -2,6 +2,7 @@ package procedures
 
 import (
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,11 +147,14 @@ func TestKnownBugEdgeWithoutAnyMapLosesItsNamedCustomers(t *testing.T) {
 	})
 }
 
-// Once a restore keeps or marks the declared labels of an edge that is down, expect that, and delete the known issue.
-func TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown(t *testing.T) {
+func TestRestoreMarksAnswersByLabelUntilAnEdgeThatIsDownReturnsOrIsRemoved(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		w := startMappedWorld(t)
+		w.startHost("b", "fra", 0, traffic.Labels{"role": "running"})
+		w.startHost("gone", "sin", 0, nil)
+		time.Sleep(40 * time.Second)
+		w.hosts["gone"].Stop()
 		parameters := "dimension=label.role" + formatPeriod(traffic.EpochAt(time.Now()).Start().Add(-20*time.Second), 10*time.Second)
 		h := w.hosts["a"]
 		var backups []testcluster.Backup
@@ -162,13 +166,28 @@ func TestKnownBugRestoreRevertsTheLabelsOfAnEdgeThatIsDown(t *testing.T) {
 			backups = append(backups, w.takeBackup(0))
 		}
 		h.Stop()
-		before := w.query(parameters)
+		before := w.query(parameters + "&region=ams")
 		testkit.RequireNoError(t, w.RestoreShard(backups[0]))
 		w.startShards()
 		testkit.RequireNoError(t, w.Activate(1))
 		must(w.Admin().ConfirmRosterWithOptions(t.Context(), api.ConfirmationOptions{}))
-		if after := w.query(parameters); before.Results[0].Key != "origin" || after.Results[0].Key != "cache" || after.Partial {
-			t.Errorf("the answer was %+v, and is %+v with partial=%t; if it is unchanged or partial, the bug is gone", before.Results, after.Results, after.Partial)
+		expectAnswer := func(parameters, expectedKey string, isPartial bool) {
+			t.Helper()
+			time.Sleep(10 * time.Second)
+			if actual := w.query(parameters); actual.Partial != isPartial || expectedKey != "" && actual.Results[0].Key != expectedKey {
+				t.Fatalf("%s is %+v with partial=%t, expected the key %q and %t", parameters, actual.Results, actual.Partial, expectedKey, isPartial)
+			}
 		}
+		expectAnswer(parameters, "", true)
+		expectAnswer(strings.Replace(parameters, "label.role", "dst_port", 1), "", false)
+		expectAnswer(parameters+"&region=fra", "running", false)
+		h.Start()
+		expectAnswer(parameters+"&region=ams", before.Results[0].Key, false)
+		expectAnswer(parameters, "", true)
+		if w.query("dimension=label.role").Coverage.IsRosterUnconfirmed {
+			t.Error("the newest epoch is roster_unconfirmed, so no alert by label would resolve")
+		}
+		testkit.RequireNoError(t, w.Admin().RemoveEdges(t.Context(), []string{"gone"}))
+		expectAnswer(parameters, "", false)
 	})
 }

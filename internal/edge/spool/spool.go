@@ -22,6 +22,10 @@ import (
 // is how long after its retention a coordinator accepts a summary.
 const MaxEpochCount = traffic.EpochsPerDay
 
+// maxPendingEpochCount replaces MaxEpochCount from the oldest pending summary on. A shard expires
+// nothing while it is down or waits for the confirmation of a recovery, so it can take those too.
+const maxPendingEpochCount = 3 * traffic.EpochsPerDay
+
 var (
 	// ErrSealed indicates that the epoch already has a summary.
 	ErrSealed = errors.New("epoch is already sealed")
@@ -227,7 +231,7 @@ func (s *Spool) Release(choose func(epoch traffic.Epoch, payload []byte) (summar
 
 // dropOverflow enforces the limits. It never drops the newest summary.
 func (s *Spool) dropOverflow() (droppedCount int) {
-	excessCount := max(0, len(s.entries)-MaxEpochCount)
+	excessCount := max(0, len(s.entries)-maxPendingEpochCount)
 	excessBytes := s.sumPendingBytes() - s.limitBytes
 	for index := 0; index < len(s.entries)-1 && (index < excessCount || excessBytes > 0); index++ {
 		if oldest := &s.entries[index]; oldest.size > 0 {
@@ -235,6 +239,9 @@ func (s *Spool) dropOverflow() (droppedCount int) {
 			droppedCount++
 			*oldest = entry{epoch: oldest.epoch}
 		}
+	}
+	for excessCount < len(s.entries)-MaxEpochCount && s.entries[excessCount].size == 0 {
+		excessCount++
 	}
 	s.entries = slices.Delete(s.entries, 0, excessCount)
 	return droppedCount

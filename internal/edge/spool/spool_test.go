@@ -199,18 +199,23 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
-func TestSpoolHoldsADay(t *testing.T) {
-	const epochsPerDay = 8640
+func TestSpoolRemembersADayAndHoldsPendingSummariesLonger(t *testing.T) {
 	directory := t.TempDir()
 	content := encodeFileHeader(formatVersion)
-	for epoch := range traffic.Epoch(epochsPerDay) {
+	for epoch := range traffic.Epoch(maxPendingEpochCount) {
 		content = append(content, encodeRecord(kindSummary, epoch, []byte{1})...)
 	}
 	testkit.RequireNoError(t, os.WriteFile(filepath.Join(directory, "spool"), content, 0o600))
 	spool := openSpool(t, directory, 1<<20)
 	defer spool.Close()
-	droppedCount, err := spool.Add(epochsPerDay, []byte{1})
-	if pending := spool.PendingEpochs(); droppedCount != 1 || err != nil || len(pending) != epochsPerDay || pending[0] != 1 {
+	droppedCount, err := spool.Add(maxPendingEpochCount, []byte{1})
+	if pending := spool.PendingEpochs(); droppedCount != 1 || err != nil || len(pending) < 3*traffic.EpochsPerDay || pending[0] != 1 {
 		t.Errorf("Add = %d, %v with %d pending epochs, expected only epoch 0 to be dropped", droppedCount, err, len(pending))
+	}
+	for index := range spool.entries {
+		spool.entries[index].size = 0
+	}
+	if spool.dropOverflow(); len(spool.entries) != MaxEpochCount {
+		t.Errorf("the spool remembers %d answered epochs, expected %d", len(spool.entries), MaxEpochCount)
 	}
 }

@@ -41,6 +41,17 @@ func (c *CustomerCache) LoadNewest() (*customer.Map, error) {
 	if current := c.current.Load(); current.Digest() == digest {
 		return current, nil
 	}
+	decoded, err := c.readMap(digest)
+	if err != nil {
+		return nil, err
+	}
+	c.described.Store(new(describeMap(decoded).Compact()))
+	c.current.Store(decoded)
+	return decoded, nil
+}
+
+// readMap decodes the stored map with digest, and does not cache it.
+func (c *CustomerCache) readMap(digest uint64) (*customer.Map, error) {
 	encoded, err := c.store.ReadCustomerMap(digest)
 	if err != nil {
 		return nil, err
@@ -49,8 +60,6 @@ func (c *CustomerCache) LoadNewest() (*customer.Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode customer map %016x: %w", digest, err)
 	}
-	c.described.Store(new(describeMap(decoded).Compact()))
-	c.current.Store(decoded)
 	return decoded, nil
 }
 

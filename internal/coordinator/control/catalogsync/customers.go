@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
@@ -73,6 +75,9 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	if err != nil {
 		return api.CustomerMapChange{}, err
 	}
+	if reply, isRepeated, err := a.redateRepeatedMap(ctx, current, request); isRepeated || err != nil {
+		return reply, err
+	}
 	// If previous is newer than current, the change is a conflict or is empty.
 	previous, err := a.syncer.customers.LoadNewest()
 	if err != nil {
@@ -82,6 +87,7 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	if err != nil {
 		return api.CustomerMapChange{}, fmt.Errorf("%w: customer map: %w", query.ErrBadRequest, err)
 	}
+	unsplitDigest := next.Digest()
 	if current.FeatureVersion() >= catalog.FifthFeatureVersion {
 		next = next.SplitDroppedNames()
 	}
@@ -110,7 +116,7 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 		return api.CustomerMapChange{}, fmt.Errorf("%w: the map %s; check it with a dry run, and confirm it if that is intended", errortype.ErrConflict, reply.ConfirmationReason)
 	}
 	if next.Digest() != current.NewestSchema().Customers.Digest || request.FirstEpoch != nil {
-		if current, err = a.commitCustomerMap(ctx, request, previous, next, digests); err != nil {
+		if current, err = a.commitCustomerMap(ctx, request, previous, next, unsplitDigest, digests); err != nil {
 			return api.CustomerMapChange{}, err
 		}
 	}
@@ -118,12 +124,43 @@ func (a *Admin) CommitCustomers(ctx context.Context, request *peerpb.CustomersRe
 	return reply, nil
 }
 
+// redateRepeatedMap handles a request for a lost map that was already repeated, and that another follows. As a new map,
+// it would have the names of that other one, and so not the digest under which the edges have counted.
+func (a *Admin) redateRepeatedMap(ctx context.Context, current *catalog.Catalog, request *peerpb.CustomersRequest) (reply api.CustomerMapChange, isRepeated bool, _ error) {
+	firstEpoch := traffic.Epoch(request.GetFirstEpoch())
+	for _, schema := range current.ListRedatableSchemas(firstEpoch) {
+		stored, err := a.syncer.customers.readMap(schema.Customers.Digest)
+		if err != nil {
+			return reply, false, err
+		}
+		next, err := customer.ReadCSV(bytes.NewReader(request.Csv), stored, request.IgnoredColumns...)
+		if err != nil || next.Digest() != stored.Digest() && next.SplitDroppedNames().Digest() != stored.Digest() {
+			continue // CommitCustomers reports an invalid file.
+		}
+		if reply = describeDifference(customer.Difference{}, next); request.IsDryRun {
+			return reply, true, nil
+		}
+		current, err = a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+			return current.PrepareRedatedMap(schema, firstEpoch)
+		})
+		if err == nil {
+			reply.CustomerMap = DescribeCustomerMap(current.Schema(firstEpoch))
+		}
+		return reply, true, err
+	}
+	return reply, false, nil
+}
+
 // commitCustomerMap stores next, while other changes proceed, and then makes a schema name it.
 // Only a change of schema deletes a stored map, and such a change makes this one a conflict.
-func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.CustomersRequest, previous, next *customer.Map, digests rowDigests) (*catalog.Catalog, error) {
+func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.CustomersRequest, previous, next *customer.Map, unsplitDigest uint64, digests rowDigests) (*catalog.Catalog, error) {
 	described := describeMap(next).Compact()
 	losingIDs, gainingIDs := customer.CompareOwners(previous, next)
 	described.Reassignments = []catalog.Reassignment{catalog.NewReassignment(previous.Digest(), losingIDs, gainingIDs)}
+	// An earlier feature version may have set the lost map, and the edges have then counted under its other digest.
+	if request.FirstEpoch != nil && unsplitDigest != next.Digest() && unsplitDigest != previous.Digest() {
+		described.Reassignments = append(described.Reassignments, catalog.NewReassignment(unsplitDigest, roaring.New(), roaring.New()))
+	}
 	encoded := next.Encode()
 	if err := a.syncer.proposeCustomerMap(ctx, described.Digest, encoded); err != nil {
 		return nil, err

@@ -4,12 +4,14 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -50,7 +52,7 @@ func (a *Admin) CommitLabels(ctx context.Context, request *peerpb.LabelSets) (*p
 	sets := decodeLabelSets(request)
 	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (catalog.Change, error) {
 		changed, err := current.PrepareLabels(sets)
-		return catalog.Change{Labels: changed}, err
+		return catalog.Change{Labels: changed, VerifiedEdges: current.PrepareVerification(sets)}, err
 	})
 	if err != nil {
 		return nil, err
@@ -70,21 +72,63 @@ func (a *Admin) ListLabels(ctx context.Context) ([]api.LabelSet, error) {
 	return slices.AppendSeq([]api.LabelSet{}, current.ScanLabels()), nil
 }
 
-// DeclareLabels implements ingest.Roster. It calls the first shard only if this shard's catalog has other labels.
+// maxDeclarationCount limits the declarations of one change.
+const maxDeclarationCount = 256
+
+// declarations joins concurrent calls of DeclareLabels, since after a recovery every edge makes one.
+type declarations struct {
+	// mutex protects open and its sets. commitMutex protects the other fields of every batch.
+	mutex       sync.Mutex
+	commitMutex wait.Mutex
+	open        *declarationBatch
+}
+
+type declarationBatch struct {
+	sets   []catalog.LabelSet
+	isDone bool
+	err    error
+}
+
+// commit passes set to send, together with those that have arrived during the previous call of send.
+func (d *declarations) commit(set catalog.LabelSet, send func([]catalog.LabelSet) error) error {
+	d.mutex.Lock()
+	if d.open == nil || len(d.open.sets) == maxDeclarationCount {
+		d.open = new(declarationBatch)
+	}
+	batch := d.open
+	batch.sets = append(slices.DeleteFunc(batch.sets, func(earlier catalog.LabelSet) bool { return earlier.Edge == set.Edge }), set)
+	d.mutex.Unlock()
+
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	if !batch.isDone {
+		d.mutex.Lock()
+		if d.open == batch {
+			d.open = nil
+		}
+		d.mutex.Unlock()
+		batch.isDone, batch.err = true, send(batch.sets)
+	}
+	return batch.err
+}
+
+// DeclareLabels implements ingest.Roster. It calls the first shard only if this shard's catalog has other labels, or unverified ones.
 func (s *Syncer) DeclareLabels(ctx context.Context, edgeName string, labels traffic.Labels) error {
-	target := catalog.LabelTarget{Edge: edgeName, IsDeclared: true}
-	if maps.Equal(s.store.State().Catalog.FindLabels(target), labels) {
+	target, current := catalog.LabelTarget{Edge: edgeName, IsDeclared: true}, s.store.State().Catalog
+	if maps.Equal(current.FindLabels(target), labels) && !current.HasUnverifiedLabels(edgeName) {
 		return nil
 	}
 	if err := s.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return err
 	}
-	first := s.peers.CallShard(catalog.FirstShard)
-	base, err := first.ReadCatalogVersion(ctx, &emptypb.Empty{})
-	if err == nil {
-		_, err = first.CommitLabels(ctx, encodeLabelSets([]catalog.LabelSet{{LabelTarget: target, Labels: labels}}, base.Version))
-	}
-	return err
+	return s.declarations.commit(catalog.LabelSet{LabelTarget: target, Labels: labels}, func(sets []catalog.LabelSet) error {
+		first := s.peers.CallShard(catalog.FirstShard)
+		base, err := first.ReadCatalogVersion(ctx, &emptypb.Empty{})
+		if err == nil {
+			_, err = first.CommitLabels(ctx, encodeLabelSets(sets, base.Version))
+		}
+		return err
+	})
 }
 
 // ConfirmLabels reports whether this replica now has every label that was set before the call.

@@ -55,6 +55,7 @@ type Syncer struct {
 	changeMutex wait.Mutex
 	// departureMutex does the same for its writes of the pending departures.
 	departureMutex wait.Mutex
+	declarations   declarations
 	// refreshedEpoch is an epoch up to which this replica has the first shard's changes, or 0.
 	refreshedEpoch atomic.Int64
 	backdating     atomic.Pointer[backdating]

@@ -134,8 +134,12 @@ func (r *Router) confirmSubset(ctx context.Context, request *query.Request) erro
 	if err := r.features.CheckClusterFeatures(catalog.FourthFeatureVersion); err != nil {
 		return fmt.Errorf("a query by labels, interfaces, edges or several regions: %w", err)
 	}
-	request.AreLabelsUnconfirmed = !isNewest && request.Subset().ReadsLabels()
 	current := r.store.State().Catalog
+	firstEpoch := *cmp.Or(request.Epoch, new(r.ChooseDefaultEpoch()))
+	if !request.Start.IsZero() {
+		firstEpoch = traffic.EpochAt(request.Start)
+	}
+	request.AreLabelsUnconfirmed = request.Subset().ReadsLabels() && (!isNewest || current.HasUnverifiedEdge(request.Layer, request.Region, firstEpoch))
 	if _, err = r.resolveSubset(current, *request, r.ChooseDefaultEpoch()); err != nil {
 		return err
 	}
