@@ -2,13 +2,14 @@ package alerts
 
 import (
 	"net/netip"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/edge/detector"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -178,20 +179,25 @@ func startDistantFleet(t *testing.T, roundTrip time.Duration) *fleet {
 }
 
 func TestDistantShardDoesNotFallBackAndHasLateAlerts(t *testing.T) {
-	runParallel(t, func(t *testing.T) {
-		f := startDistantFleet(t, 400*time.Millisecond)
-		f.expectFirings("Live 443 cleared", "Late 443 late")
-		f.expectLateErrors()
-	})
-}
-
-// The round trip exceeds member.PollTimeout. Once this fails with the alerts of the test above, merge the two and remove the known issue.
-func TestKnownBugShardBeyondThePollTimeoutFallsBackForGood(t *testing.T) {
-	runParallel(t, func(t *testing.T) {
-		f := startDistantFleet(t, 700*time.Millisecond)
-		f.expectFirings("Live 443 fallback_shard=1 cleared")
-		if actual := f.readState().Evaluations["Late"].Error; !strings.Contains(actual, "no coordinator of shard 1 is reachable") {
-			t.Errorf("the rule has the error %q, expected one about shard 1", actual)
-		}
-	})
+	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			runParallel(t, func(t *testing.T) {
+				f := startDistantFleet(t, roundTrip)
+				f.expectFirings("Live 443 cleared", "Late 443 late")
+				f.expectLateErrors()
+				for range 5 {
+					answer, err := f.Admin().Query(t.Context(), query.Request{Dimension: traffic.DstPort})
+					testkit.RequireNoError(t, err)
+					status, err := f.Admin().Status(t.Context())
+					testkit.RequireNoError(t, err)
+					for _, shard := range status.Shards {
+						if answer.Partial || shard.Leader == "" {
+							t.Errorf("the coverage is %+v and the status of a shard %+v, expected every edge and a leader", answer.Coverage, shard)
+						}
+					}
+					time.Sleep(3 * time.Second)
+				}
+			})
+		})
+	}
 }

@@ -51,8 +51,14 @@ type peerRecord struct {
 	polledAt time.Time
 	// failingSince is zero unless the last poll failed.
 	failingSince time.Time
-	// roundTrip is the shortest that any poll took.
-	roundTrip time.Duration
+	// repliedAt is the start of the poll that has returned report.
+	repliedAt time.Time
+	// roundTrip is the shortest that any poll took. lastRoundTrip is that of report, or 0 after maxPollTimeout of failures.
+	roundTrip, lastRoundTrip time.Duration
+}
+
+func (r peerRecord) chooseTimeout() time.Duration {
+	return min(max(r.lastRoundTrip*3/2, PollTimeout), maxPollTimeout)
 }
 
 func (r peerRecord) isFailing() bool { return !r.failingSince.IsZero() }
@@ -125,18 +131,27 @@ func (m *Monitor) findReportedLeader(shard catalog.Shard) string {
 }
 
 // recordPoll stores the result of a poll of the member name that began at start. report is
-// empty if it failed. shardMembers are those of this coordinator's shard.
-func (m *Monitor) recordPoll(name string, start time.Time, report Report, shardMembers []catalog.Member) {
+// empty if it failed. shardMembers are those of this coordinator's shard. Polls overlap, so one
+// that began before that of the stored report changes nothing.
+func (m *Monitor) recordPoll(name string, start time.Time, report Report, shardMembers []catalog.Member) (previous, record peerRecord) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	record := m.peers[name]
-	if record.polledAt = start; report.Report != nil {
-		record.report, record.failingSince = report, time.Time{}
-		if roundTrip := time.Since(start); record.roundTrip == 0 || roundTrip < record.roundTrip {
-			record.roundTrip = roundTrip
+	if previous, record = m.peers[name], m.peers[name]; start.Before(record.repliedAt) {
+		return previous, record
+	}
+	if start.After(record.polledAt) {
+		record.polledAt = start
+	}
+	switch {
+	case report.Report != nil:
+		record.report, record.repliedAt, record.failingSince, record.lastRoundTrip = report, start, time.Time{}, time.Since(start)
+		if record.roundTrip == 0 || record.lastRoundTrip < record.roundTrip {
+			record.roundTrip = record.lastRoundTrip
 		}
-	} else if !record.isFailing() {
+	case !record.isFailing():
 		record.failingSince = start
+	case time.Since(record.failingSince) > maxPollTimeout:
+		record.lastRoundTrip = 0
 	}
 	m.peers[name] = record
 	var shardReports []Report
@@ -146,6 +161,18 @@ func (m *Monitor) recordPoll(name string, start time.Time, report Report, shardM
 		}
 	}
 	m.shardReports.Store(&shardReports)
+	return previous, record
+}
+
+// FindPollTimeout returns how long a small call to any member of shards may take. It is PollTimeout unless one is distant.
+func (m *Monitor) FindPollTimeout(shards ...catalog.Shard) time.Duration {
+	timeout := PollTimeout
+	for _, shard := range shards {
+		for _, member := range shard.Members {
+			timeout = max(timeout, m.findRecord(member.Name).chooseTimeout())
+		}
+	}
+	return timeout
 }
 
 func (m *Monitor) findRecord(name string) peerRecord {

@@ -33,7 +33,7 @@ func TestShardHasNoQuorumWithALeaderlessMinority(t *testing.T) {
 	}{{2, "", true}, {1, "c", true}, {1, "", false}, {0, "c", false}} {
 		m := NewMonitor(time.Now)
 		for index, member := range shard.Members {
-			m.recordPoll(member.Name, time.Now(), Report{Report: &peerpb.Report{Leader: test.leader}}, nil)
+			m.recordPoll(member.Name, time.Now().Add(-2*unreachableAge), Report{Report: &peerpb.Report{Leader: test.leader}}, nil)
 			if index >= test.reachableCount {
 				m.recordPoll(member.Name, time.Now().Add(-unreachableAge), Report{}, nil)
 			}

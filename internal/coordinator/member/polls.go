@@ -22,6 +22,8 @@ const (
 	routineOffset = 6 * time.Second
 	// PollTimeout also limits the error of a clock reading, to half its value.
 	PollTimeout = 500 * time.Millisecond
+	// maxPollTimeout is the most that FindPollTimeout gives a member of another shard, whose clock nothing reads.
+	maxPollTimeout = 1250 * time.Millisecond
 	// maxClockDrift is the largest change of the shard's clock, against the monotonic one, that ends no Watch.
 	maxClockDrift = 50 * time.Millisecond
 )
@@ -40,7 +42,7 @@ func (m *Member) PollMembers(ctx context.Context) {
 	var routineEpoch traffic.Epoch
 	var members []replica.Member
 	signalTime, signalClock := time.Now(), m.ReadClock()
-	m.RepeatTask(ctx, "poll members", pollInterval, PollTimeout, func(ctx context.Context) error {
+	m.RepeatTask(ctx, "poll members", pollInterval, maxPollTimeout, func(ctx context.Context) error {
 		shards := m.ListShards(m.Store.State().Catalog)
 		epoch := traffic.EpochAt(m.ReadClock().Add(-routineOffset))
 		isRoutine, isUnsettled := epoch != routineEpoch, m.isUnsettled()
@@ -71,22 +73,20 @@ func (m *Member) isUnsettled() bool {
 	return m.CheckClusterFeatures(catalog.FeatureVersion) != nil || isUnconfirmed || m.hasClockOffset() || m.isSilent(state.Catalog.Shard(catalog.FirstShard))
 }
 
-// RefreshReports polls the members whose reports would otherwise be too old for FindRecentReport. It takes at most PollTimeout.
+// RefreshReports polls the members whose reports would otherwise be too old for FindRecentReport. It takes at most FindPollTimeout.
 func (m *Member) RefreshReports(ctx context.Context) {
+	shards := m.ListShards(m.Store.State().Catalog)
+	timeout := m.FindPollTimeout(shards...)
 	// A poll that its caller has canceled would count as a failure.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), PollTimeout)
-	defer cancel()
-	m.pollShards(ctx, m.ListShards(m.Store.State().Catalog), func(_ catalog.Shard, _ string, record peerRecord) bool {
+	m.pollShards(context.WithoutCancel(ctx), shards, func(_ catalog.Shard, _ string, record peerRecord) bool {
 		// PollMembers asks a failing member in every round.
-		return !record.isFailing() && time.Since(record.polledAt) > unreachableAge-PollTimeout-pollInterval/4
+		return !record.isFailing() && time.Since(record.polledAt) > unreachableAge-timeout-pollInterval/4
 	})
 }
 
-// PollShard polls the members of the shard with the given number that were last polled before the given time. It takes at most PollTimeout.
+// PollShard polls the members of the shard with the given number that were last polled before the given time. It takes at most FindPollTimeout.
 func (m *Member) PollShard(ctx context.Context, number int, before time.Time) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), PollTimeout)
-	defer cancel()
-	m.pollShards(ctx, []catalog.Shard{m.Store.State().Catalog.Shard(number)}, func(_ catalog.Shard, _ string, record peerRecord) bool {
+	m.pollShards(context.WithoutCancel(ctx), []catalog.Shard{m.Store.State().Catalog.Shard(number)}, func(_ catalog.Shard, _ string, record peerRecord) bool {
 		return !record.isFailing() && record.polledAt.Before(before)
 	})
 }
@@ -116,18 +116,40 @@ func (m *Member) pollShards(ctx context.Context, shards []catalog.Shard, isSelec
 	calls.Wait()
 }
 
+// pollMember returns after the member's timeout at the latest, with a failure. The call to another shard continues until
+// maxPollTimeout, so that a reply which was only late replaces that failure and lengthens the next timeout.
 func (m *Member) pollMember(ctx context.Context, shardNumber int, member catalog.Member, shardMembers []catalog.Member) {
-	previous := m.findRecord(member.Name)
-	start := time.Now()
-	report, err := m.FetchReport(m.requireActiveShard(ctx, shardNumber), member.PeerAddress)
-	m.recordPoll(member.Name, start, report, shardMembers)
+	start, timeout := time.Now(), m.findRecord(member.Name).chooseTimeout()
+	callTimeout := maxPollTimeout
+	if shardNumber == m.Shard {
+		timeout, callTimeout = PollTimeout, PollTimeout
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		callContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+		defer cancel()
+		report, _ := m.FetchReport(m.requireActiveShard(callContext, shardNumber), member.PeerAddress) // The report is then empty.
+		m.applyPoll(shardNumber, member.Name, start, report, shardMembers)
+	}()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	case <-time.After(timeout):
+		m.applyPoll(shardNumber, member.Name, start, Report{}, shardMembers)
+	}
+}
+
+// applyPoll is recordPoll, and acts on what has changed.
+func (m *Member) applyPoll(shardNumber int, name string, start time.Time, report Report, shardMembers []catalog.Member) {
+	previous, current := m.recordPoll(name, start, report, shardMembers)
 	for _, number := range report.GetSilentShards() {
 		m.suspectShard(int(number))
 	}
-	if err != nil && !previous.isFailing() {
+	if current.isFailing() && !previous.isFailing() {
 		m.suspectShard(shardNumber) // It may have a new leader, or be silent.
 	}
-	if (err != nil) != previous.isFailing() || err == nil && (report.State != previous.report.GetState() ||
+	if current.isFailing() != previous.isFailing() || report.Report != nil && (report.State != previous.report.GetState() ||
 		report.FeatureVersion != previous.report.GetFeatureVersion() || report.CatalogVersion != m.Store.State().Catalog.Version()) {
 		m.SignalChange()
 	}

@@ -81,7 +81,8 @@ func NewService(dependencies Dependencies) *Service {
 		relay:      dependencies.Relay,
 		dial:       dependencies.Dial,
 		feed: &shardFeeds{
-			store: dependencies.Store, replica: dependencies.Replica, peers: dependencies.Peers, listings: map[int]alert.ShardMinutes{},
+			store: dependencies.Store, replica: dependencies.Replica, peers: dependencies.Peers, reports: dependencies.Reports,
+			listings: map[int]alert.ShardMinutes{},
 		},
 	}
 	s.contactTime.Store(new(time.Time))

@@ -84,6 +84,7 @@ type Peers interface {
 // Reports has the results of polling other coordinators.
 type Reports interface {
 	MayBeReachable(member catalog.Member) bool
+	FindPollTimeout(shards ...catalog.Shard) time.Duration
 }
 
 // Membership describes the cluster's coordinators.

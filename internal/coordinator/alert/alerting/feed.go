@@ -21,17 +21,14 @@ import (
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
-const (
-	// revisionsTimeout limits how long an evaluation waits for a shard that has just stopped.
-	revisionsTimeout   = 500 * time.Millisecond
-	minutePollInterval = 2 * time.Second
-)
+const minutePollInterval = 2 * time.Second
 
 // shardFeeds implements alert.Feed.
 type shardFeeds struct {
 	store   *store.Store
 	replica Replica
 	peers   Peers
+	reports Reports
 
 	mutex    sync.Mutex
 	listings map[int]alert.ShardMinutes
@@ -82,10 +79,11 @@ func (s *shardFeeds) ListRevisions(ctx context.Context, first, last traffic.Epoc
 	var calls sync.WaitGroup
 	for _, number := range s.store.State().Catalog.ShardNumbers() {
 		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, revisionsTimeout)
+			// The timeout limits how long an evaluation waits for a shard that has just stopped.
+			ctx, cancel := context.WithTimeout(ctx, s.reports.FindPollTimeout(s.store.State().Catalog.Shard(number)))
 			defer cancel()
 			request := &peerpb.EpochRange{First: int64(first), Last: int64(last)}
-			// On a slow link, revisionsTimeout leaves no time to ask a former leader first.
+			// On a slow link, it leaves no time to ask a former leader first.
 			revisions, _ := peercall.ReadRevisions.Call(ctx, s.peers.ReadShard(number), request, s.peers.OrderLeaderFirst(number))
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -102,7 +100,7 @@ func (s *shardFeeds) ListRevisions(ctx context.Context, first, last traffic.Epoc
 }
 
 // ReadRevisions serves peercall.ReadRevisions. A follower forwards it: one that lags would hide
-// the late summaries, and a barrier on a slow link could take longer than revisionsTimeout.
+// the late summaries, and a barrier on a slow link could take longer than the timeout of ListRevisions.
 func (s *Service) ReadRevisions(ctx context.Context, request *peerpb.EpochRange) (map[traffic.Epoch]uint64, error) {
 	if !s.replica.IsLeader() {
 		return peercall.ReadRevisions.Call(ctx, callOwnLeader(s.peers, s.shard), request)
