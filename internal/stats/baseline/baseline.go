@@ -26,8 +26,6 @@ const (
 	recordingDelay = time.Minute
 	// A window counts only if it has minCoveredShare of the scope's traffic.
 	minCoveredShare = 0.5
-	// Without an earlier day, substituteCount slots at intervals of substituteInterval are searched for one before an outage.
-	substituteCount, substituteInterval = 24, 30 * time.Minute
 	// maxMinuteCount limits the windows of a scope without a whole slot.
 	maxMinuteCount = 20
 	// toleratedMissingShare is about the restart of one edge among ten.
@@ -41,8 +39,8 @@ type Querier interface {
 
 // Baseline has the usual rates of one key, per second.
 type Baseline struct {
-	// Rate is the larger of DailyRate and the median of the last hour. Without an earlier day, it is at least the
-	// rate before an outage that fills that hour.
+	// Rate is the larger of DailyRate and the median of the last hour. It is at least the rate
+	// before an outage that fills that hour and has lowered DailyRate.
 	Rate float64
 	// DailyRate is the median of the earlier days, but at most the rate a week ago, so that a weekend is not held to the weekdays.
 	DailyRate float64
@@ -107,23 +105,17 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	if err := group.Wait(); err != nil {
 		return Reading{}, err
 	}
-	var beforeOutage window
-	if outageShare := findLowestMissingShare(recent); outageShare > toleratedMissingShare && !slices.ContainsFunc(daySlots, window.hasRates) {
-		earlier := make([]window, substituteCount)
-		for index := range earlier {
-			startRead(&earlier[index], recentEnd.Add(-(recentWindowCount+1)*SlotDuration-time.Duration(index)*substituteInterval), SlotDuration)
-		}
-		if err := group.Wait(); err != nil {
-			return Reading{}, err
-		}
-		dropOutages(earlier)
-		if index := slices.IndexFunc(earlier, window.hasRates); index >= 0 && isOutage(outageShare, earlier[index].missingShare) {
-			beforeOutage = earlier[index]
-		}
+	beforeOutage, err := readBeforeOutage(recent, daySlots, recentEnd, func(start time.Time, keyCount int) (window, error) {
+		limited := request
+		limited.Keys = request.Keys[:min(keyCount, len(request.Keys))]
+		return readWindow(ctx, querier, limited, start, start.Add(SlotDuration), limit)
+	})
+	if err != nil {
+		return Reading{}, err
 	}
 	dropOutages(recent)
 	dropFirstWindows(recent)
-	reading := Reading{IsComplete: slices.ContainsFunc(windows, window.hasRates) || beforeOutage.hasRates()}
+	reading := Reading{IsComplete: slices.ContainsFunc(windows, window.hasRates) || len(beforeOutage) > 0}
 	// In its first slot, a scope has only the minutes since then.
 	if end := limit.Add(-traffic.EpochDuration).Truncate(time.Minute); !reading.IsComplete {
 		// They are read singly, so that those of an outage can be dropped.
@@ -138,7 +130,7 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 		dropOutages(recent)
 		windows = slices.Concat(recent, daySlots)
 	}
-	reading.LacksShard = beforeOutage.lacksShard || slices.ContainsFunc(windows, func(w window) bool { return w.lacksShard })
+	reading.LacksShard = slices.ContainsFunc(slices.Concat(windows, beforeOutage), func(w window) bool { return w.lacksShard })
 	reading.IsComplete = reading.IsComplete && !reading.LacksShard
 	restorePeaks(daySlots)
 	var days []window
@@ -148,8 +140,8 @@ func Read(ctx context.Context, querier Querier, request query.Request, epoch tra
 	reading.Baselines = make([]Baseline, len(request.Keys))
 	for index := range reading.Baselines {
 		usual := combineWindows(recent, days, index)
-		if beforeOutage.hasRates() {
-			rate := beforeOutage.rates[index]
+		if len(beforeOutage) > 0 {
+			rate := computeMedian(appendRates(nil, beforeOutage, index))
 			usual.Rate, usual.High, usual.IsKnown = max(usual.Rate, rate), max(usual.High, rate), true
 		}
 		reading.Baselines[index] = usual

@@ -107,6 +107,10 @@ func TestRateIgnoresWhatIsUnusual(t *testing.T) {
 		"outage of a small region":                       {history: history{time.Hour, newPulse(0, 40*time.Minute, 0), setOutageShare(0.99)}, expected: 100},
 		"long outage of a small region on the first day": {history: history{5 * time.Hour, newPulse(0, 3*time.Hour, 0), setOutageShare(0.99)}, expected: 100},
 		"long outage of the scope on the first day":      {history: history{5 * time.Hour, newPulse(0, 3*time.Hour, 0), setOutageShare(0)}, expected: 100},
+		"outage of most of the first day":                {history: history{20 * time.Hour, newPulse(0, 14*time.Hour, 0), setOutageShare(0.99)}, expected: 100},
+		"outage since the first day":                     {history: history{3*day - time.Hour, newPulse(0, 2*day+time.Hour, 0), setOutageShare(0.99)}, expected: 100},
+		"outage of five days":                            {history: history{8 * day, newPulse(0, 5*day, 0), setOutageShare(0.99)}, expected: 100},
+		"outage of three weeks":                          {history: history{40 * day, newPulse(0, 21*day, 0), setOutageShare(0.99)}, expected: 100},
 		"daily job, with only hours after two days":      {history: history{8 * day, newDailyJob(7), widenOldRanges(600)}, expected: 3100},
 		"two attacks, with only hours after two days":    {history: history{8 * day, newDailyJob(2), widenOldRanges(100)}, expected: 100},
 		"missing edges":                                  {history: history{8 * day, steady, setShare(0.8)}, expected: 125},
@@ -127,10 +131,12 @@ func TestUnavailableHistoryIsNoAbsenceOfHistory(t *testing.T) {
 	}
 }
 
-// The key's edges have been down for the last 14 hours of a cluster's first day. Once this
-// fails with the rate 100, move the case to TestRateIgnoresWhatIsUnusual, and remove the known issue.
-func TestKnownBugOutageOfEveryWindowGivesABaselineOfZero(t *testing.T) {
-	outage := history{20 * time.Hour, newPulse(0, 14*time.Hour, 0), setOutageShare(0.99)}
+// The fleet always lacks 1% of its edges, and the key's edges are a further 0.5%. Once this fails with
+// the rate 100, move the case to TestRateIgnoresWhatIsUnusual, and remove the known issue.
+func TestKnownBugLongOutageWithinTheUsualGapsGivesABaselineOfZero(t *testing.T) {
+	outage := history{30 * day, newPulse(0, 9*day, 0), func(answer *query.Answer) error {
+		return errors.Join(setShare(0.99)(answer), setOutageShare(0.985)(answer))
+	}}
 	reading, err := baseline.Read(t.Context(), outage, query.Request{Keys: []string{"acme"}}, traffic.EpochAt(now), 0)
 	testkit.RequireNoError(t, err)
 	if actual := reading.Baselines[0]; actual.Rate != 0 || !actual.IsKnown {
