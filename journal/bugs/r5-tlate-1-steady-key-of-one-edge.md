@@ -12,8 +12,8 @@
 
 **Fix.** An epoch's ranking grows tenfold, up to 10,000 keys, while its last key has over 1% of the rule's lowest threshold. An upper bound includes what the rankings may omit.
 
-**Not fixed.** The second rule still has too low a mean, and now an error that says so. Dividing by the retained time would fire it for a flood that is too short. It needs sums that outlast the summaries. The default `retention` is twice the longest `for`.
+**Fix of the second (tlate-2).** Such a rule raises the retention of its layer's shards to its `for` plus a minute, which is at most 16 minutes. It raises that of shard 0 too: my first version did not, and shard 0 refuses any epoch before its own cutoff. The value is in `FindRetention`, since a backlog would stall if only the cutoff knew of it. A new rule has the error until its summaries have accumulated. Dividing by the retained time was rejected, since it would fire for a flood that is too short, and so were sums in the leader's memory, which a failover loses.
 
-**Tests.** `TestRuleOfOneEdgeFindsASteadyKeyBelowExportedFlows` and `TestKnownBugRuleOfOneEdgeLacksTheEpochsBeyondTheRetention` in test/layers.
+**Tests.** `TestRuleOfOneEdgeFindsASteadyKeyBelowExportedFlows` and `TestRuleOfOneEdgeHasItsWholeMeanBeyondTheRetention` in test/layers.
 
 **Cost.** Up to four queries for each epoch of the mean instead of one, if the edge has that many keys near the threshold. It was not timed.

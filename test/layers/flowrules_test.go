@@ -240,11 +240,12 @@ func TestRuleOfOneEdgeFindsASteadyKeyBelowExportedFlows(t *testing.T) {
 	})
 }
 
-// Once such a rule has its whole mean, expect the key 443 and no error, and delete the caveat in docs/netflow.md.
-func TestKnownBugRuleOfOneEdgeLacksTheEpochsBeyondTheRetention(t *testing.T) {
+func TestRuleOfOneEdgeHasItsWholeMeanBeyondTheRetention(t *testing.T) {
 	runFlowFleetWithOptions(t, testcluster.Options{Retention: time.Minute}, func(t *testing.T, f *flowFleet) {
-		if keys, ruleError := f.evaluateEdgeRule(800); len(keys) > 0 || !strings.Contains(ruleError, "retention") {
-			t.Errorf("the alerts have the keys %q and the rule has the error %q, expected none and one about the retention", keys, ruleError)
+		// The summaries before the rule are deleted.
+		f.evaluateEdgeRule(800)
+		if keys, ruleError := f.evaluateEdgeRule(800); !slices.Equal(keys, []string{"443"}) || ruleError != "" {
+			t.Errorf("the alerts have the keys %q and the rule has the error %q, expected only 443 and no error", keys, ruleError)
 		}
 	})
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -14,7 +16,21 @@ import (
 const maxOmittedShare = 0.01
 
 // errForExceedsRetention is the error of a rule whose mean lacks its first epochs.
-var errForExceedsRetention = errors.New("the edge's summaries do not reach back as far as for, so the mean is too low; lower for, or raise the coordinators' retention")
+var errForExceedsRetention = errors.New("the edge's summaries do not reach back as far as for, so the mean is too low until the rule is that old")
+
+// FindRetention returns how long the rules in current need the summaries of shard. That is 0 without a rule on one edge of flows.
+// The first shard evaluates the rules, and refuses a query of any layer for an epoch before its own cutoff.
+func FindRetention(current *catalog.Catalog, shard int) (retention time.Duration) {
+	config, _ := DecodeRules(current.AlertRules()) // The evaluation reports an error.
+	for _, rule := range config.Rules {
+		layer, _ := current.FindLayer(rule.Layer) // An unknown one has no delay.
+		if layer.MaxDelay > 0 && rule.Edge != "" && (shard == catalog.FirstShard || current.Shard(shard).Layer.Name == rule.Layer) {
+			// The newest epoch is evaluated after its end.
+			retention = max(retention, time.Duration(rule.countMeanEpochs(layer.MaxDelay))*traffic.EpochDuration+time.Minute)
+		}
+	}
+	return retention
+}
 
 // sumEdgeEpochs answers a range of one edge, which history lacks, from the edge's summaries of the epochs from first to last.
 // The answer starts later if the edge does, or if the earlier summaries are deleted.

@@ -45,7 +45,8 @@ type Member struct {
 	Logger *slog.Logger
 
 	// retirement is the reason of the first call of Retire, or nil.
-	retirement atomic.Pointer[string]
+	retirement    atomic.Pointer[string]
+	ruleRetention atomic.Pointer[ruleRetention]
 }
 
 // ReadState returns a state that holds every command acknowledged before the call.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/coordinator/alert"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 )
 
@@ -36,7 +38,7 @@ func (r Retention) AddToMetadata(metadata map[string]string) map[string]string {
 }
 
 // FindRetention returns the longest retentions of the shard's members, so that one coordinator
-// with a shorter one deletes nothing.
+// with a shorter one deletes nothing. Summaries is at least what the alert rules need.
 func (m *Member) FindRetention() Retention {
 	longest := m.ConfiguredRetention
 	for _, member := range m.listOwnMembers() {
@@ -50,5 +52,21 @@ func (m *Member) FindRetention() Retention {
 		longest.Summaries = max(longest.Summaries, cmp.Or(summaries, fallback, DefaultRetention))
 		longest.Reports = max(longest.Reports, cmp.Or(reports, history.DefaultReportRetention))
 	}
-	return Retention{Summaries: cmp.Or(longest.Summaries, longest.Fallback, DefaultRetention), Reports: cmp.Or(longest.Reports, history.DefaultReportRetention)}
+	summaries := max(cmp.Or(longest.Summaries, longest.Fallback, DefaultRetention), m.findRuleRetention())
+	return Retention{Summaries: summaries, Reports: cmp.Or(longest.Reports, history.DefaultReportRetention)}
+}
+
+// ruleRetention is the result of alert.FindRetention for one catalog.
+type ruleRetention struct {
+	catalog  *catalog.Catalog
+	duration time.Duration
+}
+
+func (m *Member) findRuleRetention() time.Duration {
+	cached, current := m.ruleRetention.Load(), m.Store.State().Catalog
+	if cached == nil || cached.catalog != current {
+		cached = &ruleRetention{current, alert.FindRetention(current, m.Shard)}
+		m.ruleRetention.Store(cached)
+	}
+	return cached.duration
 }
