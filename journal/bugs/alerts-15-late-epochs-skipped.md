@@ -37,4 +37,4 @@ The model test refused the first version, whose alert gave the mean as the rate 
 **What remains.** The rule's error marks both cases.
 
 - A minute cannot show a flood whose mean is under the threshold, a `for`, or one edge (`TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour`). The other edges' summaries of that epoch are deleted, so the epoch's sum no longer exists.
-- History has no table for a rule that pulls, and the edges have deleted their samples after 15 minutes (`TestKnownBugFloodBeyondTheReachOfAPullFiresNothing`). The late edges could spool their tables, but the other edges' are gone after a minute, and keeping them takes the 740 MB above.
+- History has no table for a rule that pulls, and the edges have deleted their samples after 15 minutes (later [narrowed by the sample rows](r5-D46-late-flood-beyond-a-pull.md)). The late edges could spool their tables, but the other edges' are gone after a minute, and keeping them takes the 740 MB above.

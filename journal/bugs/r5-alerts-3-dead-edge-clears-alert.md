@@ -20,4 +20,14 @@ I did not build the suggested subtraction of the newest epoch. If a flood ends w
 
 **Cost.** A pulled rule's alert can clear up to two minutes later if a busy edge stops during it. Each unread edge costs one more query of its total.
 
-**Still open (22).** An idle edge whose total is over the threshold holds an alert that has no evidence, after an outage beyond the retention. The rule now has an error. History does not know a key's edges, and the sample rows of the edge's last minute die with it. `TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage` shows it.
+## 22: rules with labels or several regions
+
+An edge whose total was over the threshold still held the alerts of those rules after an outage beyond the retention, since they had no evidence.
+
+**Fix.** A draw now has the rule's subset of edges, from feature version 5, so every `above` rule on packets has evidence. I rejected two other sources on paper. History does not know a key's edges, and the sample rows of an edge's last 80 s die with it, which is all of the script's flood.
+
+**Test.** `TestOnlyTheCarrierHoldsAnAlertOfAnyScopeAfterALongOutage`.
+
+**Cost.** Those alerts now share the budget of evidence.
+
+**Still open.** An alert whose evidence has not been collected when the outage begins, as among hundreds of alerts, is held as before, with an error. `TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage` shows it.

@@ -44,13 +44,20 @@ type fleet struct {
 	floods map[string][2]traffic.Epoch
 	// furtherFlows is the result of setRates, by host.
 	furtherFlows map[string][]testcluster.Flow
-	posts        []post
+	// calmFlows has, by host, the flows that its flood displaces.
+	calmFlows map[string][]testcluster.Flow
+	posts     []post
 	// detectors count the standing queries of each host.
 	detectors map[string]*detector.Detector
 }
 
 // startFleet starts a host for each name, such as "ams-1" in the region ams. That region is on the last shard, and the others on shard 0.
 func startFleet(t *testing.T, options testcluster.Options, names ...string) *fleet {
+	return startFleetWithHosts(t, options, func(*testcluster.Host) {}, names...)
+}
+
+// startFleetWithHosts is startFleet, and calls editHost before the start of each host.
+func startFleetWithHosts(t *testing.T, options testcluster.Options, editHost func(*testcluster.Host), names ...string) *fleet {
 	f := &fleet{Cluster: testcluster.Start(t, options), t: t, hosts: map[string]*testcluster.Host{}, floods: map[string][2]traffic.Epoch{}}
 	f.detectors, f.furtherFlows = map[string]*detector.Detector{}, map[string][]testcluster.Flow{}
 	f.StartHTTPServer(alertmanagerAddress, f)
@@ -67,6 +74,7 @@ func startFleet(t *testing.T, options testcluster.Options, names ...string) *fle
 			defer f.mutex.Unlock()
 			f.detectors[name] = settings.Detector
 		}
+		editHost(host)
 		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: region, Shard: &shard}))
 		host.Start()
 		f.hosts[name] = host
@@ -78,13 +86,13 @@ func startFleet(t *testing.T, options testcluster.Options, names ...string) *fle
 func (f *fleet) listFlows(name string, epoch traffic.Epoch) []testcluster.Flow {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	packetCount := uint64(calmRate * traffic.EpochDuration.Seconds())
+	packetCount, calmFlows := uint64(calmRate*traffic.EpochDuration.Seconds()), f.calmFlows[name]
 	if flood := f.floods[name]; flood[0] <= epoch && epoch <= flood[1] {
-		packetCount = uint64(floodRate * traffic.EpochDuration.Seconds())
+		packetCount, calmFlows = uint64(floodRate*traffic.EpochDuration.Seconds()), nil
 	}
-	return append([]testcluster.Flow{{
+	return slices.Concat([]testcluster.Flow{{
 		Source: netip.MustParseAddr("10.0.0.1"), Destination: netip.MustParseAddr("192.0.2.1"), SrcPort: 123, DstPort: 443, Packets: packetCount, Bytes: 100 * packetCount,
-	}}, f.furtherFlows[name]...)
+	}}, calmFlows, f.furtherFlows[name])
 }
 
 // scheduleFlood floods the named host for epochCount epochs from the next.

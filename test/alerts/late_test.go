@@ -246,7 +246,7 @@ func TestRestartedShardGivesNoErrorToTheRulesOfAnotherShard(t *testing.T) {
 	})
 }
 
-// The alert has no evidence, and the epochs of its flood are deleted.
+// The epochs of the flood are deleted.
 func TestMissingEdgeKeepsAtMostItsLoadAfterALongOutage(t *testing.T) {
 	runParallel(t, func(t *testing.T) {
 		f := startFleet(t, twoShards, "fra-1", "ams-1", "ams-2")
@@ -289,21 +289,45 @@ func TestLateFloodFiresUnlessTheLabelsOfItsOwnEdgesHaveChanged(t *testing.T) {
 	})
 }
 
-// The edge ams-2 has more than the threshold in other keys. Once this fails because the alert clears, invert it and remove the known issue.
-func TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage(t *testing.T) {
+// The edge ams-2 has more than the threshold in other keys, so only the evidence shows that it has not carried the flood.
+func TestOnlyTheCarrierHoldsAnAlertOfAnyScopeAfterALongOutage(t *testing.T) {
+	for stopped, expectedCount := range map[string]int{"ams-1": 3, "ams-2": 0} {
+		t.Run(stopped, func(t *testing.T) {
+			runParallel(t, func(t *testing.T) {
+				f := startFleet(t, twoShards, "fra-1", "ams-1", "ams-2")
+				f.setSmallPrefixes("ams-2", 20, 200)
+				f.setLabel(catalog.LabelTarget{Region: "ams"}, "continent", "europe")
+				labelRule, groupRule := newRule("Label", "", ""), newRule("Groups", "", "")
+				labelRule.MatchLabels, groupRule.By = traffic.LabelFilter{"continent": "europe"}, "label.continent"
+				f.setRules(newRule("Regions", "fra,ams", ""), labelRule, groupRule)
+				f.scheduleFlood("ams-1", 6)
+				time.Sleep(45 * time.Second)
+				f.StopShard(0)
+				f.hosts[stopped].Stop()
+				time.Sleep(5 * time.Minute)
+				f.StartShard(0)
+				time.Sleep(time.Minute)
+				firing := slices.DeleteFunc(f.readState().Alerts, func(a alert.Alert) bool { return !a.IsFiring() || a.IsLate() })
+				if len(firing) != expectedCount {
+					t.Errorf("the alerts %+v fire, expected %d", firing, expectedCount)
+				}
+			})
+		})
+	}
+}
+
+// A rule of several regions has no standing query, so only a pull or the rows can show it.
+func TestFloodBeyondTheReachOfAPullFiresFromItsRows(t *testing.T) {
 	runParallel(t, func(t *testing.T) {
-		f := startFleet(t, twoShards, "fra-1", "ams-1", "ams-2")
-		f.setSmallPrefixes("ams-2", 20, 200)
-		f.setRules(newRule("Regions", "fra,ams", ""))
-		f.scheduleFlood("ams-1", 6)
-		time.Sleep(45 * time.Second)
-		f.StopShard(0)
-		f.hosts["ams-2"].Stop()
+		f := startFleet(t, testcluster.Options{}, "fra-1", "ams-1")
+		rule, heldRule := newRule("Address", "fra,ams", ""), newRule("Held", "fra,ams", "")
+		rule.Dimension, heldRule.Dimension, heldRule.For = traffic.DstAddr, traffic.DstAddr, alert.Duration(time.Minute)
+		f.setRules(rule, heldRule)
+		f.hosts["ams-1"].SetCutOff(true)
+		f.scheduleFlood("ams-1", 2)
+		time.Sleep(17 * time.Minute)
+		f.hosts["ams-1"].SetCutOff(false)
 		time.Sleep(5 * time.Minute)
-		f.StartShard(0)
-		time.Sleep(time.Minute)
-		if actual := f.readState().Evaluations["Regions"].Error; !strings.Contains(actual, "unknown whether the missing edge ams-2 has carried it") {
-			t.Errorf("the rule has the error %q, expected one about an alert that ams-2 holds", actual)
-		}
+		f.expectFirings("Address 192.0.2.1 late")
 	})
 }

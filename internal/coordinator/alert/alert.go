@@ -44,7 +44,7 @@ type Alert struct {
 	Edge      string            `json:"edge,omitempty"`
 	// Timing is set if the rates are means of flows over the rule's For.
 	query.Timing
-	// Filters are those of the rule.
+	// Filters are those of the rule, without the interfaces that have had no traffic.
 	Filters map[traffic.Dimension]string `json:"filters,omitempty"`
 	// Labels identify the alert to Alertmanager.
 	Labels map[string]string `json:"labels"`

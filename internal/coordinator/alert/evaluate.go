@@ -309,7 +309,11 @@ func (e evaluator) setValues(alert *Alert, answer *query.Answer, result query.Re
 	alert.Direction = e.rule.Direction
 	alert.Layer, alert.Region, alert.KeyName = e.rule.Layer, e.rule.Region, cmp.Or(result.Name, alert.KeyName)
 	alert.Edge = e.rule.Edge
-	alert.Filters = e.rule.Filters
+	// The alert's links repeat its filters, and a query refuses an interface without any traffic.
+	if alert.Filters = e.rule.Filters; answer.NameError != nil && answer.Filters[traffic.Interface] != "" {
+		alert.Filters = maps.Clone(e.rule.Filters)
+		alert.Filters[traffic.Interface] = answer.Filters[traffic.Interface]
+	}
 	alert.Unit = e.rule.Unit
 	alert.Thresholds, _ = e.rule.findThresholds(alert.Key)
 	if alert.Baseline = nil; e.rule.BaselineFactor > 0 && !alert.IsLoss() {

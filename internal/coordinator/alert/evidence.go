@@ -42,6 +42,7 @@ type collection struct {
 	// subject is the evaluation whose traffic is described. fields is nil if the alert gets no evidence.
 	subject Alert
 	fields  map[traffic.Dimension]string
+	scope   drawScope
 	// waitingSince is when CollectEvidence first found the firing ready.
 	waitingSince   time.Time
 	attemptCount   int
@@ -50,6 +51,21 @@ type collection struct {
 	retryCount int
 	retryAt    time.Time
 	refresh
+}
+
+// drawScope is the edges of an alert. Unlike aggregate.Scope, it is comparable.
+type drawScope struct {
+	layer        traffic.Layer
+	region, edge string
+	subset       aggregate.Subset
+}
+
+func (s drawScope) buildScope() aggregate.Scope {
+	scope := aggregate.Scope{Region: s.region, Edge: s.edge}
+	if s.subset != (aggregate.Subset{}) {
+		scope.Selector = aggregate.NewSelector(s.subset)
+	}
+	return scope
 }
 
 // updateSubject prefers a later epoch, of which busy edges retain more, unless the traffic has fallen.
@@ -63,12 +79,18 @@ func (c *collection) updateSubject(alert Alert, rules []Rule) {
 	index := slices.IndexFunc(rules, func(rule Rule) bool { return rule.Name == alert.Rule })
 	// Traffic that is absent or lost has no fields to describe.
 	// A signature needs single packets.
-	if index < 0 || alert.CountsFlows() || alert.IsLoss() || alert.IsBelow() || alert.Resolution == RuleChanged || rules[index].selectGroup(alert.Group).HasSubset() {
+	if index < 0 || alert.CountsFlows() || alert.IsLoss() || alert.IsBelow() || alert.Resolution == RuleChanged {
 		return
 	}
 	if values, err := rules[index].Dimension.SplitKey(alert.Key); err == nil {
 		c.subject, c.fields = alert, map[traffic.Dimension]string{}
+		request := rules[index].selectGroup(alert.Group).newRequest(nil)
+		c.scope = drawScope{alert.Layer, request.Region, request.Edge, request.Subset()}
 		maps.Copy(c.fields, rules[index].Filters)
+		// A draw has no list of values, so it counts all the interfaces of the selected edges.
+		if strings.Contains(c.fields[traffic.Interface], ",") {
+			delete(c.fields, traffic.Interface)
+		}
 		for position, field := range rules[index].Dimension.Fields() {
 			c.fields[field.ID] = values[position]
 		}
@@ -112,10 +134,8 @@ func (f *firing) choosePeriod(now time.Time) (period draw.Period, isDue bool) {
 	return draw.Period{Direction: alert.Direction, Start: alert.WindowEnd.Add(-windowLength / 4).Truncate(standing.SlotDuration).UTC(), Duration: windowLength}, true
 }
 
-func (a Alert) buildScope() aggregate.Scope { return aggregate.Scope{Region: a.Region, Edge: a.Edge} }
-
 // chooseBatch returns firings that one draw can serve: the newest, and of those the furthest past their thresholds.
-func (n *notifier) chooseBatch(now time.Time) (batch []*firing, subjects []evidence.Subject, scope aggregate.Scope) {
+func (n *notifier) chooseBatch(now time.Time) (batch []*firing, subjects []evidence.Subject, scope drawScope) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var due []*firing
@@ -136,8 +156,8 @@ func (n *notifier) chooseBatch(now time.Time) (batch []*firing, subjects []evide
 	for _, f := range due {
 		subject, _ := f.chooseSubject(now)
 		if len(batch) == 0 {
-			scope, n.collectedAt = f.subject.buildScope(), now
-		} else if period, first := subject.Period, subjects[0].Period; f.subject.buildScope() != scope || f.subject.Layer != batch[0].subject.Layer || period.Epoch() != first.Epoch() || period.Direction != first.Direction {
+			scope, n.collectedAt = f.scope, now
+		} else if period, first := subject.Period, subjects[0].Period; f.scope != scope || period.Epoch() != first.Epoch() || period.Direction != first.Direction {
 			continue
 		}
 		subjects = append(subjects, subject)
@@ -161,7 +181,7 @@ func (m *Manager) CollectEvidence(ctx context.Context, now time.Time) error {
 		}
 	}
 	wait.Sleep(ctx, delay)
-	outcomes, cost, err := m.Collector.Collect(query.WithLayer(ctx, batch[0].subject.Layer), scope, subjects)
+	outcomes, cost, err := m.Collector.Collect(query.WithLayer(ctx, scope.layer), scope.buildScope(), subjects)
 	if m.evidenceBudget.ReserveN(now, min(cost, evidenceCostBurst)); err != nil {
 		return err
 	}

@@ -186,6 +186,17 @@ func TestOnlyAnEdgeOfTheEvidenceHoldsAnAlertAfterALongOutage(t *testing.T) {
 	}
 }
 
+// The outage begins before the evidence is collected. Once this fails because the alert clears, invert it and remove the known issue.
+func TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage(t *testing.T) {
+	c := newCluster(t, alert.Config{Rules: []alert.Rule{portRule}})
+	c.stepEach(epochData{keys: map[string]bounds{"7": {55_000, 65_000}}})
+	c.epochs[0] = epochData{err: query.ErrNotFound}
+	c.stepEach(epochData{missing: []string{"edge-3"}})
+	if actual := c.loadState().Evaluations[portRule.Name].Error; len(c.listFiring()) != 1 || !strings.Contains(actual, "unknown whether the missing edge edge-3 has carried it") {
+		t.Errorf("%d alerts fire, and the rule has the error %q, expected one about an alert that edge-3 holds", len(c.listFiring()), actual)
+	}
+}
+
 func TestNewLeadersFirstPostHasTheSignature(t *testing.T) {
 	var signatures []string
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

@@ -203,13 +203,16 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 		// Its revision counts all scopes, and the rule may have evaluated every summary of its own.
 		evaluation := e.state.Evaluations[e.rule.Name]
 		isEvaluated := !isRevised
-		if expired, isExpired := errors.AsType[expiredPullError](err); isExpired {
+		expired, isExpired := errors.AsType[expiredPullError](err)
+		if isExpired {
 			isEvaluated = expired.summaryCount <= evaluation.EvaluatedSummaries.findCount(epoch) || !isRevised && epoch < evaluation.FirstCountedEpoch
 		}
 		if errors.Is(err, query.ErrNotFound) && !errors.Is(err, query.ErrEmptyScope) && !isEvaluated {
 			e.recordSkipped(epoch, "", now)
 			if !e.source.isPulling() {
 				err = errors.Join(err, errEpochDeleted)
+			} else if isExpired && (isRevised || !epoch.End().Before(e.state.ConfiguredAt)) {
+				err = cmp.Or(e.evaluateRows(ctx, epoch, expired.summaryCount, now), err)
 			}
 		}
 		return math.MaxUint64, err
@@ -246,6 +249,29 @@ func (e evaluator) evaluateLateEpoch(ctx context.Context, epoch traffic.Epoch, i
 		return math.MaxUint64, errPullIncomplete
 	}
 	return math.MaxUint64, nil
+}
+
+// evaluateRows fires the floods that the sample rows of epoch prove. Their bounds can hide one, so the rule keeps its error.
+// It returns errPullIncomplete while they lack one of summaryCount edges, since an edge sends its rows after its summaries.
+func (e evaluator) evaluateRows(ctx context.Context, epoch traffic.Epoch, summaryCount int, now time.Time) error {
+	if e.rule.IsBelow() || epoch < e.labelEpoch {
+		return nil
+	}
+	e.querier = e.source.selectRows()
+	candidates, err := e.findCandidates(ctx, &epoch)
+	if errors.Is(err, query.ErrUnavailable) {
+		return errPullIncomplete
+	} else if err != nil {
+		return err
+	}
+	alerts, _ := e.listPastThreshold(candidates) // The newest epoch shows the rule's other errors.
+	for _, alert := range e.selectHeld(alerts) {
+		e.fireLate(alert, now)
+	}
+	if candidates.Coverage.CoveredCount < summaryCount {
+		return errPullIncomplete
+	}
+	return nil
 }
 
 // hasNotified reports whether the key of alert has had an alert of the same kind since the epoch of alert.

@@ -83,18 +83,6 @@ func TestKnownBugSpreadBurstFiresNothing(t *testing.T) {
 	}
 }
 
-// The flood is too thin for a rise, and its edge sends no table of that age.
-func TestKnownBugFloodBeyondTheReachOfAPullFiresNothing(t *testing.T) {
-	for delay, isExpected := range map[time.Duration]bool{10 * time.Minute: true, 20 * time.Minute: false} {
-		f := newPullingFleet(t)
-		f.runNewLeader(alert.ShardRevisions{0: 1})
-		f.hasLateSummary, f.now = true, f.now.Add(delay)
-		if f.runNewLeader(alert.ShardRevisions{0: 2}); (len(f.listLateAlerts()) > 0) != isExpected {
-			t.Errorf("after %s the late alerts are %+v; if there is one, the bug is gone", delay, f.listLateAlerts())
-		}
-	}
-}
-
 // The reports cannot show that the key was under the threshold between the pulses.
 func TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps(t *testing.T) {
 	for name, test := range map[string]struct{ factor, idleFactor float64 }{

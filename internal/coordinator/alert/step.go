@@ -44,6 +44,8 @@ type source interface {
 	selectRenewedPulls() Querier
 	// selectMinuteMeans returns a Querier for the means of the minute that begins with a request's epoch.
 	selectMinuteMeans() Querier
+	// selectRows returns a Querier of the sample rows.
+	selectRows() Querier
 	// reuseAnswer returns the result of compute for epoch, or an earlier one with the same name if the epoch has not changed since.
 	reuseAnswer(ctx context.Context, name string, epoch *traffic.Epoch, compute func(*traffic.Epoch) (*query.Answer, error)) (*query.Answer, error)
 	// readBaselines returns one for each of subjects, also with an error. mayLackShard is as in loadBaselines.

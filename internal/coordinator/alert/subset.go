@@ -17,7 +17,7 @@ import (
 )
 
 // A rule whose scope is labels, several regions or an interface is evaluated from the answers to whole epochs.
-// Edges do not know their labels, so it has no standing query, no window and no evidence.
+// Edges do not know their labels, so it has no standing query and no window.
 
 // HasSubset reports whether the scope of r is one of those.
 func (r Rule) HasSubset() bool { return new(r.newRequest(nil)).HasSubset() }

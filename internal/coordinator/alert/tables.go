@@ -106,6 +106,16 @@ func (q ruleQuerier) selectRenewedPulls() Querier {
 
 func (q ruleQuerier) selectMinuteMeans() Querier { return q.means }
 
+func (q ruleQuerier) selectRows() Querier { return rowQuerier{q.pushed.querier} }
+
+// rowQuerier answers from the sample rows.
+type rowQuerier struct{ querier Querier }
+
+func (q rowQuerier) Query(ctx context.Context, request query.Request) (*query.Answer, error) {
+	request.ShouldReadRows, request.ShouldPull = true, false
+	return q.querier.Query(ctx, request)
+}
+
 func (q ruleQuerier) checkReports() error {
 	return cmp.Or(q.manager.checkRises(q.rule, q.now), q.manager.checkRelays(q.rule, q.now), q.manager.checkCustomerMaps(q.rule, q.now), q.checkSharedAddress(), q.rule.checkGroupedEntries(q.manager.Cluster))
 }

@@ -186,6 +186,13 @@ func (r *Request) FinishAnswer(answer *Answer) {
 		}
 	}
 	answer.Dimension, answer.Filters, answer.Labels = r.NameDimension(), NormalizeFilters(r.Filters), r.Labels
+	// The answer states a filter that a query without AcceptsUnknownNames can repeat.
+	for name := range r.UnknownNames {
+		known := slices.DeleteFunc(strings.Split(answer.Filters[traffic.Interface], ","), func(value string) bool { return value == name.Value || value == "" })
+		if name.Attribute == traffic.InterfaceAttribute && len(known) > 0 {
+			answer.Filters[traffic.Interface] = strings.Join(known, ",")
+		}
+	}
 	answer.Scope, answer.Region, answer.NameError = r.NameScope(), r.FormatRegions(), r.NameError
 	if r.AreLabelsUnconfirmed {
 		answer.Partial, answer.Coverage.IsRosterUnconfirmed = true, true

@@ -14,21 +14,29 @@ import (
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
+	"github.com/rivermark/sketchmon/proto/querypb"
 )
 
 // drawTimeout allows another shard two rounds of the longest duration.
 const drawTimeout = 7 * time.Second
 
 // Draw answers selections, which is not empty, from every shard of the layer of ctx. It also returns the number of edges that it expected.
+// Of scope.Selector, it reads only the Subset.
 func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, selections draw.Query) (merged draw.Reply, expectedCount int) {
 	state := r.store.State()
 	request := &peerpb.DrawRequest{Sender: r.describeSender(state), Region: scope.Region, Edge: scope.Edge, Query: selections.Encode()}
 	merged.Results = make([]draw.Result, len(selections))
+	if s := scope.Selector; s != nil {
+		request.Subset = &querypb.Subset{Regions: s.Regions, Interfaces: s.Interfaces, Labels: s.Labels}
+	}
+	scope = r.decodeDrawScope(state.Catalog, request)
+	// A shard of an earlier release would draw from all its edges.
+	isSupported := scope.Selector == nil || state.Catalog.FeatureVersion() >= catalog.FifthFeatureVersion
 	var mutex sync.Mutex
 	var calls parallel.WaitGroup
 	for _, number := range state.Catalog.ListLayerShards(query.FindLayer(ctx)) {
 		edges := r.listDrawnEdges(state.Catalog, number, scope, selections)
-		if expectedCount += len(edges); len(edges) == 0 {
+		if expectedCount += len(edges); len(edges) == 0 || !isSupported {
 			continue
 		}
 		calls.Go(func() {
@@ -55,6 +63,15 @@ func (r *Router) Draw(ctx context.Context, scope aggregate.Scope, selections dra
 	return merged, expectedCount
 }
 
+// decodeDrawScope returns the scope of request under the labels of current.
+func (r *Router) decodeDrawScope(current *catalog.Catalog, request *peerpb.DrawRequest) aggregate.Scope {
+	scope := aggregate.Scope{Region: request.Region, Edge: request.Edge}
+	if s := request.Subset; s != nil {
+		scope.Selector = r.findSelector(current, aggregate.Subset{Regions: s.Regions, Interfaces: s.Interfaces, Labels: s.Labels})
+	}
+	return scope
+}
+
 // listDrawnEdges returns the edges of a shard that have traffic in the epoch and direction of the first selection.
 func (r *Router) listDrawnEdges(current *catalog.Catalog, number int, scope aggregate.Scope, selections draw.Query) []traffic.Edge {
 	edges := slices.Clone(r.epochs.LoadRoster(current, number, selections[0].Epoch()).ListEdges(scope))
@@ -71,7 +88,7 @@ func (r *Router) DrawSamples(ctx context.Context, request *peerpb.DrawRequest) (
 	if err != nil {
 		return nil, err
 	}
-	edges := r.listDrawnEdges(state.Catalog, r.shard, aggregate.Scope{Region: request.Region, Edge: request.Edge}, selections)
+	edges := r.listDrawnEdges(state.Catalog, r.shard, r.decodeDrawScope(state.Catalog, request), selections)
 	reply := r.pulls.Draw(ctx, edges, selections, func(rows draw.RowQuery, visit func(traffic.EdgeID, *draw.Sample)) (draw.RowCoverage, error) {
 		covered, err := r.rows.ReadLastRows(ctx, rows, visit)
 		r.replica.ReportReadError(err)
