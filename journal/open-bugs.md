@@ -35,23 +35,19 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 
 | ID | Bug | Test | What was tried |
 | --- | --- | --- | --- |
-| talerts-3, the rest | A filter rule that drops a little real traffic can pass its verification by chance. | None | [Repeated draws no longer pass](bugs/r5-talerts-3-repeated-verification.md). Requiring the bound at once refuses every idle victim. |
-| talerts-2 | No Flowspec route is added while any edge of the layer is missing. | `TestKnownBugMissingIdleEdgeWithholdsEveryRoute` | No fix was tried. It is the cost of [the verification](route-verification.md), and 069217c1 announced. |
-| alerts-22, K32 | An unrelated missing edge can keep an alert firing. | `TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage` | [A cap by the edge's load](bugs/r5-alerts-3-dead-edge-clears-alert.md) clears it only for smaller edges. |
+| alerts-22, K32, the rest | An unrelated missing edge can keep an alert firing that has no evidence yet. | `TestKnownBugBusyEdgeHoldsAnAlertWithoutEvidenceAfterALongOutage` | [Rules of every scope now have evidence](bugs/r5-alerts-3-dead-edge-clears-alert.md), and a cap by the load clears it for smaller edges. |
 | K33 | An alert clears if its flood moves to a missing edge. | `TestExpectedFailureAlertClearsWhileItsFloodIsOnAMissingEdge` | [The summaries equal those of a flood that has ended](bugs/K33-flood-on-missing-edge.md). |
-| tlate-2 | A rule on one edge of flows misses floods if its `for` exceeds the `retention`. | `TestKnownBugRuleOfOneEdgeLacksTheEpochsBeyondTheRetention` | Only [the error](bugs/r5-tlate-1-steady-key-of-one-edge.md) was added. Dividing by the retained time would fire for too short a flood. |
 | D45 | A `window` rule can miss a short burst that is spread over edges, and pulses can satisfy its `for`. | `TestKnownBugSpreadBurstFiresNothing`; `TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing`; `TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps` | [Constant reports](bugs/K35-pulses-satisfy-for.md) found the bursts, and displaced other alerts. |
-| D46 | A flood whose counts arrive over 15 minutes late can give an error in place of an alert. | `TestKnownBugFloodBeyondTheReachOfAPullFiresNothing`; `TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour` | [Longer retention](bugs/alerts-15-late-epochs-skipped.md) was rejected by calculation. Evaluating sample rows was not tried. |
+| D46, the rest | A flood whose counts arrive over 30 minutes late can give an error in place of an alert. | `TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour` | [Sample rows now serve until then](bugs/r5-D46-late-flood-beyond-a-pull.md). Later ones were rejected by calculation. |
 | D44, alerts-23 | After a restore, a flood can fire the rules of its edge's former region. | `TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup` | No fix was tried. It needs a backdated update, and late alerts held until the confirmation. |
 | D43 | After a restore has lost a customer map, the flood of a customer that only it had can fire no alert. | `TestKnownBugFloodUnderALostMapFiresForNoCustomerOrTheWrongOne` | [Such reports are ignored](bugs/testmerge-4-alert-names-wrong-customer.md). The test's wrong customer needs a renumbering, which nothing does any more. |
-| K29 | A key whose edges were down for long has a baseline of 0, and fires on its return. | `TestKnownBugOutageOfEveryWindowGivesABaselineOfZero` | [Fixed for a cluster's first ten minutes](bugs/r5-alerts-11-baseline-coverage.md). History does not know a key's edges. |
+| K29, the rest | In a fleet that always lacks edges, a key whose few edges were down for days has a baseline of 0, and fires on its return. | `TestKnownBugLongOutageWithinTheUsualGapsGivesABaselineOfZero` | [Larger outages are fixed](bugs/r5-alerts-11-baseline-coverage.md). History does not know a key's edges. |
 | D48, J29 | A signature can call a flood of full-size TCP segments ordinary, and a filter rule can miss part of a flood. | `TestLimitFloodOfFullSegmentsOnAWrappedRangeHasNoRule`, `TestLimitRuleThatNeedsALengthMissesMergedSegments` and their neighbors | [A second draw for each alert](bugs/testfilters-1-2-3-port-test.md) was rejected. |
 
 ## Hangs
 
 | ID | Bug | Test | What was tried |
 | --- | --- | --- | --- |
-| K31 | Shards that are 500 ms or more apart take each other for unreachable. | `TestKnownBugShardBeyondThePollTimeoutFallsBackForGood` | Not changed: [that timeout](bugs/r5-K31-distant-shard.md) also bounds clock readings and failovers. |
 | K30, alerts-20 | A suspended announcer withdraws no Flowspec route. | `TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem` | [A route has no lifetime](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md). The hung disk is fixed. |
 | reports-5 | Routes stay if a reload of ExaBGP removes the announcer. | `TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem` | [ExaBGP closes the pipe first](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md), so no command can arrive. |
 | K3, the rest | A host cannot join for the first time while its disk hangs. | `TestKnownBugFirstJoinWaitsForADiskThatHangs` | [Other starts and stops are fixed](bugs/r5-core-11-edge-waits-for-a-hung-disk.md). Without a stored request, a restart would enroll the host twice. |

@@ -2174,7 +2174,7 @@ components:
         window_end: {$ref: "#/components/schemas/Time"}
         window_edges: {type: array, items: {type: string}, description: "Up to 32 of those edges, the largest first."}
         rise_epoch: {$ref: "#/components/schemas/Epoch", description: The last epoch in which a window was found over the threshold. Only a later one can clear the alert.}
-        filters: {type: object, additionalProperties: {type: string}, description: Those of the rule.}
+        filters: {type: object, additionalProperties: {type: string}, description: "Those of the rule, without the interfaces that have had no traffic."}
         fired_epoch: {$ref: "#/components/schemas/Epoch", description: The epoch whose count or window fired the alert.}
         noticed_at: {$ref: "#/components/schemas/Time", description: "Set in a late alert: when its epoch was evaluated, and then when it was first delivered."}
         minute_mean: {type: boolean, description: Set in a late alert whose rates are the means of the minute that begins with `epoch`.}
