@@ -289,6 +289,31 @@ func TestBillOfFlowsBoundsTheWireTimeAcrossAChangeOfTheMap(t *testing.T) {
 	})
 }
 
+// The router exports the last flows of its former region after it has left that.
+func TestBillOfARegionThatAnEdgeHasLeftIsByExportTime(t *testing.T) {
+	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
+		_, err := f.Admin().SetCustomers(t.Context(), []byte("prefix,customer\n192.0.2.0/24,acme\n"))
+		testkit.RequireNoError(t, err)
+		start := time.Now().Truncate(time.Minute).Add(3 * time.Minute)
+		time.Sleep(time.Until(start.Add(6 * time.Minute)))
+		_, err = f.Admin().UpdateEdges(t.Context(), []api.EdgeUpdate{{Name: "router", Region: "ams-core"}})
+		testkit.RequireNoError(t, err)
+		time.Sleep(4 * time.Minute)
+		for _, bill := range []struct {
+			region, timeBasis string
+			duration          time.Duration
+		}{{"fra-core", "wire", 3 * time.Minute}, {"fra-core", "export", 6 * time.Minute}, {"", "wire", 6 * time.Minute}} {
+			parameters := formatFlowRange(start, start.Add(bill.duration))
+			if bill.region != "" {
+				parameters.Set("region", bill.region)
+			}
+			if answer, err := f.Admin().ExportCounts(t.Context(), parameters); err != nil || answer.Partial || string(answer.TimeBasis) != bill.timeBasis {
+				t.Errorf("the bill for %v is %+v, %v; expected a complete one by %s time", parameters, answer, err, bill.timeBasis)
+			}
+		}
+	})
+}
+
 func TestDroppedCustomerExportsItsFlows(t *testing.T) {
 	runFlowFleet(t, func(t *testing.T, f *flowFleet) {
 		_, err := f.Admin().SetCustomers(t.Context(), []byte("prefix,customer\n198.51.100.0/24,acme\n192.0.2.0/24,bolt\n"))

@@ -154,13 +154,13 @@ func TestExportHasNoValueOfAnUnobservedField(t *testing.T) {
 	testcluster.Run(t, func(t *testing.T) {
 		w, directory := startWorld(t, 0), t.TempDir()
 		h := w.NewHost("c")
-		h.Unobserved = traffic.FieldSet(0).With(traffic.SrcPort).With(traffic.DstAddr)
+		h.Unobserved = traffic.FieldSet(0).With(traffic.SrcPort).With(traffic.DstAddr).With(traffic.PacketLength)
 		h.ListFlows = func(traffic.Epoch, traffic.Direction) []testcluster.Flow { return []testcluster.Flow{ipv6Flow} }
 		testkit.RequireNoError(t, h.Enroll(api.NewEdge{Region: "ams"}))
 		h.Start()
 		w.waitUntilEpoch(w.first + 9)
 		coverage := w.exportFiles(directory, w.formatMinute("region=ams"))
-		if gaps := coverage.Unobserved; coverage.Partial || len(gaps) != 2 || gaps[1].Edge != "c" || strings.Join(gaps[1].Fields, ",") != "src_port,dst_addr,interface" {
+		if gaps := coverage.Unobserved; coverage.Partial || len(gaps) != 2 || gaps[1].Edge != "c" || strings.Join(gaps[1].Fields, ",") != "src_port,dst_addr,packet_length,interface" {
 			t.Errorf("the coverage is %+v, expected a complete one that names the fields of edge c", coverage)
 		}
 		type row struct {
@@ -168,15 +168,18 @@ func TestExportHasNoValueOfAnUnobservedField(t *testing.T) {
 			SrcPort *int64  `parquet:"src_port"`
 			DstAddr *string `parquet:"dst_addr"`
 			DstPort *int64  `parquet:"dst_port"`
+			Weight  int64   `parquet:"weight"`
+			Bytes   int64   `parquet:"byte_weight"`
 		}
 		rows, err := parquet.ReadFile[row](filepath.Join(directory, "samples.parquet"))
 		testkit.RequireNoError(t, err)
 		isUnobserved := func(r row) bool { return r.Edge == "c" }
 		isWrong := func(r row) bool {
-			return (r.SrcPort == nil) != isUnobserved(r) || (r.DstAddr == nil) != isUnobserved(r) || r.DstPort == nil
+			return (r.SrcPort == nil) != isUnobserved(r) || (r.DstAddr == nil) != isUnobserved(r) || r.DstPort == nil ||
+				isUnobserved(r) && (r.Bytes < 100*r.Weight || r.Bytes > 101*r.Weight)
 		}
 		if !slices.ContainsFunc(rows, isUnobserved) || slices.ContainsFunc(rows, isWrong) {
-			t.Errorf("the rows are %+v, expected null in src_port and dst_addr exactly for edge c", rows)
+			t.Errorf("the rows are %+v, expected null in src_port and dst_addr exactly for edge c, and 100 to 101 bytes for each of its packets", rows)
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 // boundWireTime gives answer, a count of flows by request.Keys, the bounds of the packets that were on the wire in its period.
 // For a period from A to B and a delay D, the exports from A+D to B are a lower bound, and those from A to B+D an upper one.
 // Each bound is from one interval, so the confidence stays. The answer is partial until B+D has been counted.
-// It keeps its bounds by export time if a change of the customer map leaves none by wire time.
+// It keeps its bounds by export time if a change of the customer map, or of an edge's region, leaves none by wire time.
 // request must have IncludesRows, which lifts the limit of keys.
 func boundWireTime(ctx context.Context, backend api.Backend, request query.Request, answer *query.Answer) error {
 	delay := (answer.MaxDelay() + traffic.EpochDuration - 1).Truncate(traffic.EpochDuration)
@@ -28,7 +28,7 @@ func boundWireTime(ctx context.Context, backend api.Backend, request query.Reque
 	}
 	keys := request.Keys
 	outer, err := countRange(answer.Start, answer.End.Add(delay), keys)
-	if err != nil {
+	if err != nil || outer.HasRegionChange {
 		return err
 	}
 	reassigned, isBounded, err := boundReassigned(outer, delay, countRange)

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/customer"
@@ -128,6 +129,9 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 	if err != nil {
 		return nil, err
 	}
+	if err := checkInterfaces(request, measurement.Interfaces); err != nil && answer.Coverage.CoveredCount > 0 {
+		return nil, err
+	}
 	answer.Filters = request.Filters
 	for index := 0; index < len(answer.Results) && slices.Contains(dimension.Fields(), traffic.Interface.Fields()[0]); index++ {
 		answer.Results[index].Key = measurement.Interfaces.NameValues(answer.Results[index].Key)
@@ -145,6 +149,24 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 		options.allowForRepeats(answer)
 	}
 	return answer, nil
+}
+
+// checkInterfaces refuses an interface in the filters or the keys of request on which the capture has no packet.
+func checkInterfaces(request query.Request, counted traffic.InterfaceTotals) error {
+	names := []string{request.Filters[traffic.Interface]}
+	if index := slices.Index(request.Dimension.Fields(), traffic.Interface.Fields()[0]); index >= 0 {
+		for _, key := range request.Keys {
+			if parts := strings.Split(key, traffic.FieldSeparator); index < len(parts) {
+				names = append(names, parts[index])
+			}
+		}
+	}
+	for _, name := range names {
+		if name != "" && name != traffic.NoneName && !counted.Contains(traffic.EncodeInterface(name)) {
+			return query.NewBadRequest("the capture has no counted packet on interface %q; --dimension interface lists its interfaces", name)
+		}
+	}
+	return nil
 }
 
 // counter counts the one dimension of its settings.

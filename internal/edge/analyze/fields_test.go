@@ -145,6 +145,20 @@ func TestInterfaceIsCountedOnlyIfTheCaptureNamesIt(t *testing.T) {
 	}
 }
 
+func TestInterfaceThatTheCaptureLacksIsRefused(t *testing.T) {
+	_, capture, options := buildDescribedCapture(t)
+	for _, request := range []query.Request{
+		{Dimension: traffic.TTL, Filters: map[traffic.Dimension]string{traffic.Interface: "eht1"}},
+		{Dimension: traffic.Interface, Keys: []string{"eth1", "eht1"}},
+	} {
+		if _, err := Run(t.Context(), bytes.NewReader(capture), options, request); !strings.Contains(fmt.Sprint(err), `interface "eht1"`) {
+			t.Errorf("%+v gives the error %v, expected a refusal of eht1", request, err)
+		}
+	}
+	// The other filter leaves eth1 without a packet.
+	run(t, capture, options, query.Request{Dimension: traffic.Interface, Keys: []string{"eth1"}, Filters: map[traffic.Dimension]string{traffic.PacketLength: "1"}})
+}
+
 func TestFiltersCombine(t *testing.T) {
 	frames, capture, options := buildDescribedCapture(t)
 	filters := map[traffic.Dimension]string{traffic.DstAddr: "2001:db8::/65", traffic.Protocol: "6-17", traffic.PacketLength: "1000-1500", traffic.Customer: "v6"}

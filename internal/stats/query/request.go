@@ -194,6 +194,8 @@ type Answer struct {
 	Rows []aggregate.Row `json:"-"`
 	// ListMapChanges is nil unless the answer counts flows by customer under several maps. They ascend.
 	ListMapChanges func() []MapChange `json:"-"`
+	// HasRegionChange is set if the answer counts the flows of a part of the fleet, and one of its edges has changed its region meanwhile.
+	HasRegionChange bool `json:"-"`
 	// CutOff is the sum of ShardReply.CutOff.
 	CutOff float64 `json:"-"`
 	// IsCut is set if the answer is from the cut table of one edge. Result.Uncounted then includes what that omits.

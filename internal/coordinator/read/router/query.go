@@ -218,12 +218,24 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 	if customers := engine.Customers; len(engine.Catalog.CustomerMaps) > 1 && findMaxDelay(state.Catalog, request.Layer) > 0 {
 		answer.ListMapChanges = func() []query.MapChange { return listMapChanges(schemas, customers) }
 	}
+	if (scope.Region != "" || scope.Selector != nil) && findMaxDelay(state.Catalog, request.Layer) > 0 {
+		answer.HasRegionChange = slices.ContainsFunc(engine.Shards, func(shard query.Shard) bool {
+			return slices.ContainsFunc(shard.Roster().ListEdges(scope), func(edge traffic.Edge) bool {
+				return changesRegion(state.Catalog.ListRecordsUntil(edge.ID, epoch), queried.First)
+			})
+		})
+	}
 	r.markDroppedRows(answer, request, schemas, engine.Customers)
 	r.markDroppedOffsets(answer, request, schemas)
 	if err := r.checkBuilds(ctx, answer.Databases); err != nil {
 		return nil, err
 	}
 	return answer, nil
+}
+
+// changesRegion reports whether an edge's records, the latest first, have several regions from the epoch first on.
+func changesRegion(records []*catalog.Edge, first traffic.Epoch) bool {
+	return slices.ContainsFunc(records, func(record *catalog.Edge) bool { return record.EndEpoch > first && record.Region != records[0].Region })
 }
 
 // isEdgeEnrolled reports whether current expects an edge with name in layer in each of epochs.

@@ -101,6 +101,7 @@ func clearUnobserved(rows samplerow.Frame, minute traffic.Epoch, unobserved []*r
 		if !isFound {
 			continue
 		}
+		byteCount := samplerow.ComputeRowBytes(rows, position)
 		for _, stored := range samplerow.StoredFields {
 			if traffic.FieldSet(unobserved[index].GetFields()).Contains(stored.Field.ID) {
 				for _, column := range stored.ListIndexes() {
@@ -108,6 +109,8 @@ func clearUnobserved(rows samplerow.Frame, minute traffic.Epoch, unobserved []*r
 				}
 			}
 		}
+		// The bytes of a row follow from its packet_length, which may have been cleared.
+		rows[samplerow.RowExtraBytes][position] += byteCount - samplerow.ComputeRowBytes(rows, position)
 	}
 }
 
