@@ -154,9 +154,15 @@ func Run(ctx context.Context, input io.Reader, options Options, request query.Re
 // checkInterfaces refuses an interface in the filters or the keys of request on which the capture has no packet.
 func checkInterfaces(request query.Request, counted traffic.InterfaceTotals) error {
 	names := []string{request.Filters[traffic.Interface]}
-	if index := slices.Index(request.Dimension.Fields(), traffic.Interface.Fields()[0]); index >= 0 {
+	fields := request.Dimension.Fields()
+	if index := slices.Index(fields, traffic.Interface.Fields()[0]); index >= 0 {
+		// Only the name of a customer can have the separator.
+		followsCustomer := slices.Contains(fields[:index], traffic.Customer.Fields()[0])
 		for _, key := range request.Keys {
-			if parts := strings.Split(key, traffic.FieldSeparator); index < len(parts) {
+			parts := strings.Split(key, traffic.FieldSeparator)
+			if extraCount := len(parts) - len(fields); extraCount >= 0 && followsCustomer {
+				names = append(names, parts[index+extraCount])
+			} else if extraCount >= 0 {
 				names = append(names, parts[index])
 			}
 		}

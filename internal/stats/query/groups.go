@@ -87,7 +87,7 @@ func (s LocalShard) queryGroups(ctx context.Context, request *ShardRequest) (*Sh
 	scope := view.Scopes.Select(request.Measure)
 	reply := &ShardReply{Revision: view.Revision, Coverage: request.selectGaps(&view.Coverage), Total: scope.Total, PacketTotal: view.Scopes.Packets.Total, CutOff: scope.CutOff.Value}
 	if !request.IsTotal || scope.IsTotalInexact {
-		reply.AbsentWeight = scope.Weight
+		reply.AbsentWeight = findAbsentWeight(scope)
 	}
 	tables := map[string]*aggregate.Table{}
 	lookUp := func(group string, keys traffic.KeyRange) aggregate.Row {

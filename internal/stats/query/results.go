@@ -59,13 +59,19 @@ func computeResolution(scope interval.Scope) float64 {
 	return math.Round(scope.Bound(interval.Estimate{}).Upper)
 }
 
+// findAbsentWeight returns ShardReply.AbsentWeight. Only an exact total shows that scope has no traffic.
+func findAbsentWeight(scope interval.Scope) float64 {
+	if scope.Total == 0 && !scope.IsTotalInexact {
+		return 0
+	}
+	return scope.Weight
+}
+
 // boundAbsentKey returns the upper bound of a key that sampling or rounding has left out of the tables of replies.
 func boundAbsentKey(replies []*ShardReply) float64 {
 	scope := interval.Scope{IsTotalInexact: true}
 	for _, reply := range replies {
-		if reply.Total > 0 {
-			scope.Weight = max(scope.Weight, reply.AbsentWeight)
-		}
+		scope.Weight = max(scope.Weight, reply.AbsentWeight)
 	}
 	return computeResolution(scope)
 }

@@ -229,7 +229,7 @@ func (s LocalShard) queryScope(request *ShardRequest, scope aggregate.Scope) (*S
 		row := &reply.Ranking.Rows[0]
 		row.Estimate, row.Dense = interval.Estimate{}, table.AddToDense(dense, row.Keys, request.Measure)
 	}
-	reply.CutOff, reply.AbsentWeight = view.Scopes.Select(request.Measure).CutOff.Value, view.Scopes.Select(request.Measure).Weight
+	reply.CutOff, reply.AbsentWeight = view.Scopes.Select(request.Measure).CutOff.Value, findAbsentWeight(view.Scopes.Select(request.Measure))
 	reply.Omitted.Key, reply.Omitted.Sum = view.BoundOmitted(request.Measure)
 	// The tables of other sources may lack keys, as a cut table does.
 	if merged, isMerged := s.Source.(MergedEpoch); isMerged && reply.CutOff > 0 && reply.Omitted == (Omission{}) && request.Dimension.IsPushable() {
