@@ -10,6 +10,10 @@
 
 **Cost.** None.
 
+## ucore-2
+
+The same tester found the same mistake in `changes`, which said `fell` for a steady, quiet interface whose edge had been down. It extrapolated the missing traffic from the estimated total of 0. It now takes the key's upper bound if that is higher: `TestUncountedTrafficIsBoundedIfSamplingHasMissedTheCounted`. The page's list of unusual rates shares that function.
+
 ## uops-7
 
 The tester of the operator's tools found that a client of 0.5 never shows `Upgrade: UNFINISHED` for an upgrade to 0.6, since it compares with its own feature version. A released client cannot be changed, so the manual now asks for the new client in that step.

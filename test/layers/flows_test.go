@@ -307,7 +307,7 @@ func TestBillOfARegionThatAnEdgeHasLeftIsByExportTime(t *testing.T) {
 			if bill.region != "" {
 				parameters.Set("region", bill.region)
 			}
-			if answer, err := f.Admin().ExportCounts(t.Context(), parameters); err != nil || answer.Partial || string(answer.TimeBasis) != bill.timeBasis {
+			if answer, err := f.Admin().ExportCounts(t.Context(), parameters); err != nil || answer.Partial || answer.TimeBasis != bill.timeBasis {
 				t.Errorf("the bill for %v is %+v, %v; expected a complete one by %s time", parameters, answer, err, bill.timeBasis)
 			}
 		}

@@ -133,9 +133,9 @@ func compareCounts(counts answerPair, order Order, limit int) *Changes {
 		trendBounds := roundBounded(subtract(index), interval.BoundDifference(current, earlier, scale, trendTailProbability))
 		switch {
 		case change.HasNoCoveredEdge:
-		case trendBounds.Lower > scale*boundUncounted(baseline, change.Key):
+		case trendBounds.Lower > scale*boundUncounted(baseline, index):
 			change.Trend = TrendRose
-		case -trendBounds.Upper > boundUncounted(period, change.Key):
+		case -trendBounds.Upper > boundUncounted(period, index):
 			change.Trend = TrendFell
 		}
 		changes.Results = append(changes.Results, change)
@@ -143,14 +143,15 @@ func compareCounts(counts answerPair, order Order, limit int) *Changes {
 	return changes
 }
 
-// boundUncounted returns the most traffic that answer is taken to lack, all of which may be key's.
-func boundUncounted(answer *query.Answer, key string) float64 {
-	coverage := &answer.Coverage
+// boundUncounted returns the most traffic that answer is taken to lack, all of which may belong to its result at index.
+func boundUncounted(answer *query.Answer, index int) float64 {
+	coverage, result := &answer.Coverage, &answer.Results[index]
 	share := min(coverage.EstimatedTrafficShare, coverage.EdgeEpochShare)
-	if share == 0 || coverage.IsRosterUnconfirmed || coverage.IsLoadUnknown || slices.Contains(coverage.UnmappedCustomers, findCustomer(answer, key)) {
+	if share == 0 || coverage.IsRosterUnconfirmed || coverage.IsLoadUnknown || slices.Contains(coverage.UnmappedCustomers, findCustomer(answer, result.Key)) {
 		return math.Inf(1)
 	}
-	return missingTrafficFactor * answer.Total * (1/share - 1)
+	// An estimated total is 0 if sampling has missed the counted traffic.
+	return missingTrafficFactor * max(answer.Total, result.Upper) * (1/share - 1)
 }
 
 // findCustomer returns the customer to which key, or else a filter of answer, confines a count, or "".

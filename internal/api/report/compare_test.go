@@ -15,6 +15,13 @@ func TestTrafficThatTheRankingLackedMayBeAnOmittedKey(t *testing.T) {
 	}
 }
 
+func TestUncountedTrafficIsBoundedIfSamplingHasMissedTheCounted(t *testing.T) {
+	answer := &query.Answer{Results: []query.Result{{Key: "tcp", Upper: 5000}}, Coverage: query.Coverage{EstimatedTrafficShare: 0.01, EdgeEpochShare: 0.01}}
+	if actual := boundUncounted(answer, 0); actual < 99*5000 {
+		t.Errorf("the missing 99%% have at most %g, expected at least 99 times the upper bound of 5000", actual)
+	}
+}
+
 func TestKeyThatIsNoCandidateCanHaveAllUnlistedTraffic(t *testing.T) {
 	ranking := &query.Answer{Total: 100, MayOmitKeys: true, RanksCandidates: true, Results: []query.Result{{Estimate: 32, Lower: 30}, {Estimate: 6, Lower: 5}}}
 	if actual := findMaxOmitted(ranking, ranking, 2); actual != 65 {

@@ -207,7 +207,7 @@ func countCustomers(ctx context.Context, backend api.Backend, request UnusualReq
 	answer := *shared
 	answer.Results = slices.Clone(answer.Results)
 	for index := range answer.Results {
-		answer.Results[index].Uncounted = boundUncounted(shared, answer.Results[index].Key)
+		answer.Results[index].Uncounted = boundUncounted(shared, index)
 	}
 	return &answer, nil
 }
