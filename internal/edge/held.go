@@ -112,14 +112,9 @@ func (e *edge) releaseSummaries(clocks uplink.Clocks) {
 	}
 	earlierEpoch, hasEarlier := e.spool.FindEpochBeforeHeld()
 	growthLimit := e.computeGrowthLimit()
-	var decidedEpochs []traffic.Epoch
-	defer func() { e.recounts.dropRecords(decidedEpochs) }()
-	e.reportSpoolError(e.spool.Release(func(epoch traffic.Epoch, payload []byte) (_ []byte, isDecided bool) {
-		defer func() {
-			if isDecided {
-				decidedEpochs = append(decidedEpochs, epoch)
-			}
-		}()
+	var lastEpoch traffic.Epoch
+	err := e.spool.Release(func(epoch traffic.Epoch, payload []byte) (_ []byte, isDecided bool) {
+		lastEpoch = max(lastEpoch, epoch)
 		held := decodeHeldSummary(payload)
 		if e.discardIfLacking(epoch, held) {
 			return nil, true
@@ -139,7 +134,11 @@ func (e *edge) releaseSummaries(clocks uplink.Clocks) {
 			e.rows.ConfirmClock(epoch)
 		}
 		return recounted, isDecided
-	}))
+	})
+	// While a held payload may return after a crash, its record must give the same summary again.
+	if e.reportSpoolError(err); err == nil && !e.spool.HasHeld() {
+		e.recounts.dropRecords(lastEpoch) // That includes those whose summaries were discarded, or released before a crash.
+	}
 }
 
 // decideSummary returns what is sent for a held epoch, which is nil if nothing is.

@@ -1,8 +1,10 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 
+	"math"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -111,9 +113,9 @@ func (e *edge) keepSamples(epoch traffic.Epoch, measurements []meter.Measurement
 	if !e.spool.IsDetached() { // Otherwise the edge may not have the lock.
 		e.recounts.startOpening()
 	}
-	// After an error the record is in memory, and the summary's own write reports a failed disk.
-	_, _ = records.Add(epoch, record)
-	_ = records.Compact()
+	// After a timeout the record is in memory, and the summary's own write reports the disk.
+	_, err := records.Add(epoch, record)
+	e.recounts.yieldToSummaries(cmp.Or(err, records.Compact()))
 	return true
 }
 
@@ -155,14 +157,23 @@ func (e *edge) recountSummary(epoch traffic.Epoch, sealed []byte, growthLimit in
 	return resealed, true
 }
 
-// dropRecords deletes the records of decidedEpochs.
-func (s *recountStore) dropRecords(decidedEpochs []traffic.Epoch) {
-	if s.records == nil || len(decidedEpochs) == 0 {
+// yieldToSummaries deletes every record if err shows a full or failed disk. The summaries need its space, or else the memory.
+func (s *recountStore) yieldToSummaries(err error) {
+	if configfile.IsDiskFailure(err) {
+		s.dropRecords(math.MaxInt64)
+	}
+}
+
+// dropRecords deletes the records up to the epoch last.
+func (s *recountStore) dropRecords(last traffic.Epoch) {
+	if s.records == nil {
 		return
 	}
-	// A record that remains after an error is dropped like any oldest one.
-	for _, epoch := range decidedEpochs {
-		_ = s.records.Unseal(epoch)
+	// After an error, a later call deletes what the next start finds again.
+	for _, epoch := range s.records.PendingEpochs() {
+		if epoch <= last {
+			_ = s.records.Unseal(epoch)
+		}
 	}
 	_ = s.records.Compact()
 }

@@ -82,6 +82,7 @@ func (e *edge) sealEpoch(epoch traffic.Epoch, measurements []meter.Measurement, 
 	}
 	e.uplink.NotifySealed()
 	e.queueRows(epoch, measurements, encoded, isHeld)
+	e.recounts.yieldToSummaries(err)
 	e.reportSpoolError(cmp.Or(err, e.spool.Compact()))
 	if droppedCount > 0 {
 		e.Metrics.droppedSummaries.Add(float64(droppedCount))
