@@ -78,20 +78,30 @@ func (e *edge) joinCluster(ctx context.Context, background *sync.WaitGroup) erro
 	}
 	client := e.newJoinClient()
 	background.Go(func() { sendLeaves(ctx, client) })
-	firstEpoch, isFirstAttempt, err := client.Begin(e.Join.Name, e.startEpoch)
+	err := client.MoveStaged()
+	if err == nil {
+		err = e.beginJoin(client)
+	}
 	if err != nil {
 		e.reportFailedStart(ctx, err)
 		return err
 	}
-	if isFirstAttempt {
-		e.startEpoch = firstEpoch
-		e.isStartDeclared = e.Join.HasNoEarlierTraffic
-	}
-	if e.firstStart = client.FindFirstStart(e.startEpoch); client.HasFailedStart() {
+	if client.HasFailedStart() {
 		e.recordFailedEpochs(e.firstStart)
 	}
 	e.deleteStart()
 	e.Credential, err = client.Join(ctx)
+	return err
+}
+
+// beginJoin is join.Client.Begin, and dates the run by its result.
+func (e *edge) beginJoin(client join.Client) error {
+	firstEpoch, isFirstAttempt, err := client.Begin(e.Join.Name, e.startEpoch)
+	if err == nil && isFirstAttempt {
+		e.startEpoch = firstEpoch
+		e.isStartDeclared = e.Join.HasNoEarlierTraffic
+	}
+	e.firstStart = client.FindFirstStart(e.startEpoch)
 	return err
 }
 
@@ -114,7 +124,10 @@ func (e *edge) abandonJoin(ctx context.Context, background *sync.WaitGroup, caus
 	if ctx.Err() == nil || !e.shouldLeave() {
 		return fmt.Errorf("the edge has not joined, and has counted no traffic: %w", cause)
 	}
-	background.Wait() // It reads the files that leaveUnjoined writes.
+	// It uses the files that leaveUnjoined writes.
+	if wait.RunWithin(leaveTimeout, func() error { background.Wait(); return nil }) != nil {
+		return wrapLeaveError(errors.New("the disk does not respond"))
+	}
 	return e.leaveUnjoined(ctx)
 }
 
@@ -143,7 +156,9 @@ func Announce(ctx context.Context, config Config) error {
 		if err := config.archivePreviousCluster(ctx); err != nil {
 			return err
 		}
-		_, _, err = client.Begin(config.Join.Name, traffic.EpochAt(config.Now()))
+		if err = client.MoveStaged(); err == nil {
+			_, _, err = client.Begin(config.Join.Name, traffic.EpochAt(config.Now()))
+		}
 	}
 	if err != nil {
 		config.reportFailedStart(ctx, err)

@@ -62,13 +62,13 @@ func startLock(directory string) *wait.Call[*flock.Flock] {
 	})
 }
 
-// waitForLock gives up after DiskTimeout without an error, unless the host has yet to store a credential.
+// waitForLock gives up after DiskTimeout without an error, unless the host has yet to store a credential, and cannot stage one.
 func (c *Config) waitForLock(ctx context.Context, locking *wait.Call[*flock.Flock]) error {
 	_, err := locking.WaitFor(DiskTimeout)
 	if !errors.Is(err, wait.ErrTimeout) {
 		return err
 	}
-	if c.Join != nil && wait.RunWithin(DiskTimeout, func() error { _, err := c.newJoinClient().LoadCredential(); return err }) != nil {
+	if c.Join != nil && wait.RunWithin(DiskTimeout, func() error { _, err := c.newJoinClient().LoadCredential(); return err }) != nil && !c.mayStageJoin() {
 		c.Logger.Error("the disk does not respond, and the host joins only once it can store its credential", "directory", c.DataDirectory)
 		_, err = locking.Wait(ctx)
 		return err

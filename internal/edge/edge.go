@@ -222,10 +222,17 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	defer e.cancelRun()
 	var background sync.WaitGroup
 	cleanup.push(background.Wait)
-	if e.Join == nil {
+	var joinErr error
+	switch {
+	case e.Join == nil:
 		e.deleteStart()
-	} else if err := e.joinCluster(ctx, &background); err != nil {
-		return e.abandonJoin(ctx, &background, err)
+	case e.mayStageJoin():
+		joinErr = e.startFirstJoin(ctx, locking, &background)
+	default:
+		joinErr = e.joinCluster(ctx, &background)
+	}
+	if joinErr != nil {
+		return e.abandonJoin(ctx, &background, joinErr)
 	}
 	e.Logger = e.Logger.With("edge", e.Credential.Edge)
 	e.edgeID.Store(uint32(e.Credential.EdgeID))

@@ -44,6 +44,9 @@ func (e *edge) beginLeave() bool {
 // finishLeave delivers the spool and then the leave. After an error the edge stays missing.
 func (e *edge) finishLeave(ctx context.Context, lastEpoch traffic.Epoch) error {
 	client := e.newJoinClient()
+	if err := client.MoveStaged(); err != nil {
+		return wrapLeaveError(err)
+	}
 	if _, err := client.LoadCredential(); errors.Is(err, fs.ErrNotExist) {
 		return e.leaveUnjoined(ctx) // The edge was removed, and its host has yet to join again.
 	}
@@ -122,6 +125,9 @@ func Leave(ctx context.Context, config Config) error {
 	}
 	defer lock.Close()
 	e := &edge{Config: config, cancelRun: func() {}}
+	if err := e.newJoinClient().MoveStaged(); err != nil {
+		return wrapLeaveError(err)
+	}
 	if e.Credential, err = e.newJoinClient().LoadCredential(); errors.Is(err, fs.ErrNotExist) {
 		return e.leaveUnjoined(ctx)
 	} else if err != nil {

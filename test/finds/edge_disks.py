@@ -203,6 +203,29 @@ def transient_read_error_in_a_backfill_keeps_the_spool(cluster):
     cluster.expect_exact(first_epoch, epoch_count=5)
 
 
+@case()
+def host_joins_once_and_counts_while_its_disk_is_frozen(cluster):
+    """The edge is killed before it can store its identity. Its third start has lost the runtime directory."""
+    def start_host(runtime_directory):
+        exporter = "--exporters", "192.0.2.1", "--sflow", f"127.0.0.1:{cluster.start_exporter('host').port}"
+        cluster.start_edge("host", *exporter, "--runtime-directory", runtime_directory, joins=True)
+        cluster.expect_exact(get_epoch() + 3)
+        assert cluster.list_edges() == ["host"], f"the roster is {cluster.list_edges()}, expected the host once"
+
+    cluster.start()
+    mount_disk("data-host", "32M", is_ext4=True)
+    cluster.create_join_token()
+    with freeze_disk("data-host"):
+        start_host("run")
+        killed = cluster.processes.pop("host")
+        killed.kill()
+    killed.wait()
+    start_host("run")
+    assert not os.path.exists("run/identity"), "the identity is still staged"
+    cluster.stop_processes("host")
+    start_host("another-run")
+
+
 @case(bad_sector={"system_call": SYS_PREAD64}, hung_fsync={"system_call": SYS_FSYNC})
 def slow_disk_delays_no_summary(cluster, system_call):
     """A read of the spool's first sector fails after 7 s, a disk's usual limit, or each fsync from the second epoch on blocks."""

@@ -54,6 +54,9 @@ type Client struct {
 	ReadConfiguration func() *ingestpb.Configuration
 	Dial              uplink.DialFunc
 	Logger            *slog.Logger
+
+	// dataDirectory is set in a result of Stage, whose Directory is another.
+	dataDirectory string
 }
 
 // addLearnedAddresses returns addresses, which are from a file and may all have been replaced, together with the learned ones.

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -120,7 +121,7 @@ func (c Client) saveStart(start recordedStart) error {
 // computeHostID returns the host_id of this data directory during this boot. Containers share a boot ID.
 func (c Client) computeHostID() []byte {
 	host, _ := os.Hostname() // Without it or the absolute path, more hosts share the result.
-	directory, _ := filepath.Abs(c.Directory)
+	directory, _ := filepath.Abs(cmp.Or(c.dataDirectory, c.Directory))
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", c.readUptime().BootID, host, directory))
 	return id[:]
 }
