@@ -9,10 +9,9 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | leads-3, the rest | An edge that has never had a customer map loses its counts by customer if its program names the customers, or if the map changes before it gets one. | `TestKnownBugEdgeWithoutAnyMapLosesItsNamedCustomers` | [The other epochs are now counted again](recounts.md). A sample has no room for a name, and coordinators send no earlier map. |
 | K7, the rest | A shard that gets a new customer map late has only bounds for the customers that it changed. So has a busy edge late in an outage. | Scenario `late-map-costs-only-the-changed-customers`; `TestRowsOfAnUnchangedCustomerOutlastALateMap` | [A cut-off edge now counts again](recounts.md). A cut-off shard has acknowledged the summaries. |
 | K5, J21, the rest | Edges do not find a cluster of one shard that is recovered at new addresses, and drop their counts after three days. | Scenario `limit-edges-lose-the-only-shard-at-new-addresses` | [They now keep them for longer](bugs/r5-K5-spool-outlasts-a-day.md). A lone shard has no other that could tell them. |
-| K11 | An edge that is lost for good lacks the sample rows of its last 80 seconds. | Scenario `limit-lost-edge-lacks-its-last-rows` | Only that edge has the unsent rows. |
-| J8 | A restore can lose the last sample rows of a host that has left. | Scenario `limit-restore-loses-hinted-rows` | No fix was tried: no other copy exists. |
-| limits-9 | An edge loses the totals of its interfaces if two of their names have the same hash. | `TestKnownBugNamesWithOneHashCostAnEdgeItsInterfaces` | No fix was tried. It changes the summary's format. |
-| core-2, the rest | The totals of interfaces are dropped under a very small `summary_bytes`, and in a nearly full spool. | `TestInterfacesOutrankTablesWithinTheByteLimit`; `TestExactTotalsOutlastTablesButDisplaceNoEpoch` | [They now outrank the tables](bugs/r5-core-2-byte-limit-drops-interfaces.md). |
+| K11 | An edge that is lost for good lacks the sample rows of its last 80 seconds. | Scenario `limit-lost-edge-lacks-its-last-rows` | [Only that edge has the unsent rows](bugs/r5-K11-J8-last-sample-rows.md). |
+| J8 | A restore can lose the last sample rows of a host that has left. | Scenario `limit-restore-loses-hinted-rows` | No fix was tried: [no other copy exists](bugs/r5-K11-J8-last-sample-rows.md). |
+| core-2, the rest | The totals of interfaces are dropped under a very small `summary_bytes`, and for thousands of interfaces late in a long outage. | `TestInterfacesOutrankTablesWithinTheByteLimit`; `TestExactTotalsOutlastTablesButDisplaceNoEpoch` | [They now outrank the tables](bugs/r5-core-2-byte-limit-drops-interfaces.md). |
 | K18, the rest | History loses an edge's totals by region for the minute or hour in which it changed its region. | `TestTotalsFollowAnEdgeFromRegionToRegion` | [The other periods are now divided](bugs/r5-K18-totals-across-regions.md). |
 | D39, the rest | A shard that learns late of an edge's change of region loses both regions' history for that period. | `TestLateMoveLeavesOutBothRegionsAndNotTheFleet` | No fix was tried. A stored table cannot be divided. |
 | D38, the rest | One coordinator's small `history_bytes` coarsens new history on its whole shard. | `TestBudgetOfOneMemberEvictsNothing` | [It no longer deletes any](bugs/r5-D38-one-member-evicts-history.md). The coarsening keeps that member alive. |
@@ -26,8 +25,9 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | J27, the rest | Live capture of a bond or a bridge can miss a few packets that bypass it, without a mark. | `TestKnownBugControlFramesOfABondHidePacketsThatBypassIt` | [Bounds now hold the allowances of bridges and VXLAN](bugs/r5-J27-D28-allowances-of-the-audit.md). For every bond, that would widen the bounds of a whole fleet. |
 | reports-11, the rest | A NetFlow byte counter that wraps on an exporter's first jumbo frames can be counted short. | `TestKnownBugWrapOfAnExportersFirstJumboFramesIsComplete` | [Other wraps are now bounded](bugs/r5-reports-11-plausible-wraps.md). Assuming jumbo frames degrades healthy exporters. |
 | D5 | A recovery with too low a `--shards` gives complete answers without the omitted shard. | Scenario `shard-left-out-by-a-false-count-becomes-a-copy` | No fix was tried. Edges could report the shards that they know. |
-| D15 | A container without `--runtime-directory` can forget its failed first starts, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | No fix was tried. |
-| J1, the rest | A damaged data directory can deliver its counts to another cluster. | `TestKnownBugSpoolWithoutOwnerAndConfigurationCountsInAnotherCluster` | [Fixed while either file remains](bugs/r5-core-9-spool-without-an-owner.md). |
+| D15, the rest | An edge that is not its container's first process can forget its failed first starts without `--runtime-directory`, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | [A first process now waits for a record](bugs/r5-D15-container-forgets-failed-start.md). |
+| limits-9, the rest | An interface can count under the name of an earlier one with the same hash. | `TestKnownBugInterfaceTakesTheNameOfAnEarlierRunsWithItsHash` | [Fixed once one run has seen both](bugs/r5-limits-9-interfaces-with-one-hash.md). |
+| J1, the rest | A damaged data directory that has never reached its cluster can deliver its counts to another. | `TestKnownBugDirectoryWithoutOwnerThatWasNeverAnsweredTakesAnyCredential` | [Fixed while either file or a receipt remains](bugs/r5-core-9-spool-without-an-owner.md). |
 | K58, the rest | `restore` accepts the backup of version 0.3 of another cluster that had the same addresses. | `TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress` | [It now compares the addresses](bugs/r5-D51-K58-earlier-clients-and-backups.md). The file has nothing else that a stopped coordinator knows. |
 | K53 | If most clocks of a shard were ahead, counts stay in future epochs, and changes wait for those. | Scenarios `future-summary-stays-on-its-shard` and `limit-future-summary-postpones-a-removal` | [They no longer block a move](bugs/future-summary-blocks-moves.md). Withdrawing them could delete acknowledged data. |
 
@@ -50,7 +50,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | --- | --- | --- | --- |
 | K30, alerts-20 | A suspended announcer withdraws no Flowspec route. | `TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem` | [A route has no lifetime](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md). The hung disk is fixed. |
 | reports-5 | Routes stay if a reload of ExaBGP removes the announcer. | `TestKnownBugRoutesOutlastAnAnnouncerThatCannotWithdrawThem` | [ExaBGP closes the pipe first](bugs/r5-alerts-5-15-19-20-unacknowledged-commands.md), so no command can arrive. |
-| K3, the rest | A host cannot join for the first time while its disk hangs. | `TestKnownBugFirstJoinWaitsForADiskThatHangs` | [Other starts and stops are fixed](bugs/r5-core-11-edge-waits-for-a-hung-disk.md). Without a stored request, a restart would enroll the host twice. |
+| K3, the rest | A host with a join token cannot start while the reads of its disk hang. | `TestKnownBugFirstJoinWaitsForADiskThatHangs` | [Hung writes no longer delay a join](bugs/r5-K3-first-join-on-a-hung-disk.md). Without a read, the host cannot know whether it has an identity. |
 | K52, the rest | The copy to a returning coordinator starts again whenever either end restarts. | `TestKnownBugTransferStartsAgainAfterItsReceiverRestarts` | [It now outlasts elections](bugs/r5-limits-11-transfer-outlasts-elections.md). Keeping the staged ranges was not built. |
 | K55, limits-15 | A recovered coordinator that restarts before the others have joined waits for them. | Scenario `limit-restarted-copy-waits-for-its-members` | The proposed fix was rejected: a rolled-back disk would lead alone. |
 | K51 | A slow leader that uses a whole core keeps the lead. | `TestOnePauseOrOwnLoadMakesNoMemberSlow` asserts the cause. | [Only a leader that gets little run time hands over](slow-leader.md). |

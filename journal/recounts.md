@@ -23,6 +23,8 @@ A record that exceeds its room is thinned only on an edge without any configurat
 
 Sample rows are admitted by their summary's checksum, and are spooled before the recount. A record that amends them would not survive a power loss, as that spool is not synced. The second summary therefore takes the checksum of the first, through four bytes of its instance ID, which nothing reads.
 
+Records yield to summaries: a full or failed disk deletes them all.
+
 ## Cost
 
 `BenchmarkRecord`, on a loaded machine: 3.2 bytes and 0.3 µs for each sample at the seal, and 0.5 µs at the recount. The first is paid only without a leader, with one more sync. Half of the default room, 128 MiB, holds an hour at 100,000 samples an epoch, and a day at 4,000. The packet path gains one store for a sample with a named customer.

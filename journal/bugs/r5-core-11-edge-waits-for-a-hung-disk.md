@@ -13,4 +13,4 @@ The start used to wait because the edge could not know which epochs it had seale
 
 The cost is a goroutine for each of those calls. A spool that takes over 2 s to open leaves the first summaries in memory until it has.
 
-Still open: a host without a stored credential cannot join until its disk responds, because a restart would enroll it twice. If reads hang too, a joined host waits for its credential, and an sFlow or NetFlow edge for its exporters. An edge sends no sample rows while its disk hangs.
+Still open: a first join, which [was fixed later](r5-K3-first-join-on-a-hung-disk.md). If reads hang too, a host waits for its credential, and an sFlow or NetFlow edge for its exporters. An edge sends no sample rows while its disk hangs.
