@@ -35,6 +35,7 @@ type Change struct {
 
 	AddedEdges []Edge `json:"added_edges,omitempty"`
 	// UpdatedEdges hold the new region, directions, peak rate and token hash of enrolled edges.
+	// From feature version 5, the FirstEpoch of one that repeats a lost update replaces that of the change.
 	UpdatedEdges []Edge           `json:"updated_edges,omitempty"`
 	RemovedEdges []traffic.EdgeID `json:"removed_edges,omitempty"`
 	// Departures remove edges from dates of their own.
@@ -298,7 +299,14 @@ func (c *Catalog) updateEdge(change Change, updated Edge) {
 	}
 	previous.version = c.version
 	updated.version = c.version
-	updated.FirstEpoch = max(change.FirstEpoch, previous.FirstEpoch, c.FindLastMove(updated.Region).FirstEpoch)
+	isRepeated, firstEpoch := updated.FirstEpoch != 0 && c.FeatureVersion() >= FifthFeatureVersion, change.FirstEpoch
+	if isRepeated {
+		firstEpoch = min(updated.FirstEpoch, firstEpoch)
+	}
+	updated.FirstEpoch = max(firstEpoch, previous.FirstEpoch, c.FindLastMove(updated.Region).FirstEpoch)
+	if isRepeated { // Its true date is unknown, also if the operator confirms that nothing was lost.
+		c.undatedUpdates = append(slices.Clip(c.undatedUpdates), undatedUpdate{Previous: previous.Edge, Updated: updated.Edge, FirstEpoch: updated.FirstEpoch, EndEpoch: change.FirstEpoch})
+	}
 	c.replaceRecords(updated.ID, c.version, func(edge *Edge) { edge.EndEpoch = min(edge.EndEpoch, updated.FirstEpoch) })
 	c.addRecord(updated)
 	c.addUndatedUpdate(change, previous, updated)

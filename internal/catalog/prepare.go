@@ -161,11 +161,23 @@ func (c *Catalog) PrepareUpdate(requested []Update) ([]Edge, error) {
 			return nil, fmt.Errorf("%w: region %q or %q is moving to another shard; repeat the call once `sketchmon region list` shows no move", ErrConflict, existing.Region, edge.Region)
 		}
 		regionShards[edge.Region] = edge.Shard
+		if edge.Region != existing.Region {
+			edge.FirstEpoch = c.findRepeatedUpdateEpoch(existing)
+		}
 		if edge.Edge != existing.Edge || !bytes.Equal(edge.TokenHash, existing.TokenHash) {
 			updated = append(updated, edge)
 		}
 	}
 	return updated, nil
+}
+
+// findRepeatedUpdateEpoch returns the epoch from which a change of the region of edge applies if it repeats a lost one, or else 0. The
+// lost change has preceded the outage, whose summaries the edge has yet to deliver, and the shard has none from the result on.
+func (c *Catalog) findRepeatedUpdateEpoch(edge *Edge) traffic.Epoch {
+	if !c.HoldsSummaries(edge.Shard) || c.FeatureVersion() < FifthFeatureVersion {
+		return 0
+	}
+	return max(*c.unconfirmedEpoch, c.recoveries.FindActivation(edge.Shard).LostEpoch+1)
 }
 
 // ResolveNames returns the newest record of each name, for a request that applies from epoch. A name whose edge

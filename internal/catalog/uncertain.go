@@ -9,7 +9,7 @@ import (
 // UncertaintyReason is why a catalog may be wrong about some epochs.
 type UncertaintyReason string
 
-// The values of UncertainSpan.Reason. Only a recovery by an earlier release leaves the last two.
+// The values of UncertainSpan.Reason. Only a recovery by an earlier release leaves the last.
 const (
 	// ReasonOutdated applies to a shard that has not reached the first one, or is a copy.
 	ReasonOutdated UncertaintyReason = "outdated"

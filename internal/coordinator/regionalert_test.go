@@ -10,15 +10,17 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-// Once this fails because the rule of fra has no alert, expect one of a rule of ams, and remove the known issue.
-func TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup(t *testing.T) {
+func TestSpooledFloodFiresForTheRegionOfARepeatedUpdate(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t, time.Hour, 1)
 		ctx, node := t.Context(), c.nodes[0]
 		edge := node.enroll("fra-1", "fra-2")[0]
-		rule := httpsRule
-		rule.Region = "fra"
-		must(node.client.SetAlerts(ctx, alert.Config{Rules: []alert.Rule{rule}}))
+		node.enroll("ams-1")
+		rules := []alert.Rule{httpsRule, httpsRule}
+		for index, region := range []string{"fra", "ams"} {
+			rules[index].Name, rules[index].Region = region, region
+		}
+		must(node.client.SetAlerts(ctx, alert.Config{Rules: rules}))
 		restore := node.takeBackup()
 		update := []api.EdgeUpdate{{Name: "fra-1", Region: "ams"}}
 		must(node.client.UpdateEdges(ctx, update))
@@ -30,8 +32,8 @@ func TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup(t *testing.T) {
 		edge.connect(0).submitUntil(edge.seal(firstEpoch, 1000), accepted)
 		testkit.WaitUntil(t, func() error {
 			state, err := node.client.Alerts(ctx)
-			if err == nil && (len(state.Alerts) != 1 || !state.Alerts[0].Partial) {
-				err = fmt.Errorf("the alerts are %+v, expected a partial one; if there is none, the bug is fixed", state.Alerts)
+			if err == nil && (len(state.Alerts) != 1 || state.Alerts[0].Rule != "ams") {
+				err = fmt.Errorf("the alerts are %+v, expected only one of the rule of ams", state.Alerts)
 			}
 			return err
 		})

@@ -170,7 +170,9 @@ func (m *Manager) updateQueries(state *storedState, now time.Time) error {
 	m.standingMutex.Lock()
 	defer m.standingMutex.Unlock()
 	if now.Sub(m.prunedAt).Abs() >= traffic.EpochDuration {
-		m.sums.DropExpired(now)
+		if m.sums.DropExpired(now); m.sums.AddWithheld(now) {
+			wait.SendSignal(m.RisesDue)
+		}
 		m.prunedAt = now
 	}
 	if len(m.unstored) > 0 {

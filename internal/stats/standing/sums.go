@@ -33,6 +33,9 @@ type Sums struct {
 	// riseTimes has the arrival of each report of risen keys, by its ID.
 	riseTimes map[uint64]time.Time
 	tables    map[directedEpoch]*epochTables
+	// withheld has the withheldCount counts that addRise could not attribute.
+	withheld      []rise
+	withheldCount int
 }
 
 type directedEpoch struct {
@@ -73,23 +76,65 @@ func (s *Sums) Add(edge traffic.EdgeID, report *querypb.StandingReport, now time
 		s.addTables(edge, report, now)
 	case s.riseTimes[id].IsZero():
 		s.riseTimes[id] = now
-		maxID := s.findMaxCustomerID(report, now)
-		for _, count := range report.GetCounts() {
-			if windows := s.windows[int(count.GetRuleIndex())]; windows != nil && !windows.query.hasCustomerAbove(count.GetKey(), maxID) && s.isInRegion(edge, windows.query.Region, Slot(count.GetSlot())) {
-				windows.Add(edge, count, now)
-			}
-		}
+		s.addRise(rise{edge, report.GetCustomerMapDigests(), report.GetCounts(), now}, now)
 	}
 }
 
-// findMaxCustomerID returns the highest customer ID of report that names the same customer in the cluster's map.
-func (s *Sums) findMaxCustomerID(report *querypb.StandingReport, now time.Time) uint64 {
+// maxWithheldCount limits the counts of Sums.withheld.
+const maxWithheldCount = 1 << 16
+
+// rise is counts of one report of risen keys.
+type rise struct {
+	edge       traffic.EdgeID
+	mapDigests []uint64
+	counts     []*querypb.StandingCount
+	arrivedAt  time.Time
+}
+
+// addRise withholds the counts whose customer or region the cluster lacks, and reports whether it has added any other.
+func (s *Sums) addRise(r rise, now time.Time) (hasAdded bool) {
+	maxID, counts := s.findMaxCustomerID(r.mapDigests, r.arrivedAt), r.counts
+	r.counts = nil
+	for _, count := range counts {
+		switch windows := s.windows[int(count.GetRuleIndex())]; {
+		case windows == nil:
+		case !windows.query.hasCustomerAbove(count.GetKey(), maxID) && s.isInRegion(r.edge, windows.query.Region, Slot(count.GetSlot())):
+			windows.Add(r.edge, count, now)
+			hasAdded = true
+		case s.withheldCount < maxWithheldCount:
+			r.counts = append(r.counts, count)
+			s.withheldCount++
+		}
+	}
+	if len(r.counts) > 0 {
+		s.withheld = append(s.withheld, r)
+	}
+	return hasAdded
+}
+
+// AddWithheld adds the withheld counts that the cluster can now attribute, as after an operator has repeated a change that
+// a recovery had lost. It reports whether there were any, and should be called about once an epoch.
+func (s *Sums) AddWithheld(now time.Time) (hasAdded bool) {
+	withheld := s.withheld
+	s.withheld, s.withheldCount = nil, 0
+	for _, r := range withheld {
+		if now.Sub(r.arrivedAt) < riseRetention && s.addRise(r, now) {
+			hasAdded = true
+		}
+	}
+	return hasAdded
+}
+
+// findMaxCustomerID returns the highest customer ID, of a report with mapDigests, that names the same customer in the cluster's map.
+func (s *Sums) findMaxCustomerID(mapDigests []uint64, arrivedAt time.Time) uint64 {
 	maxID := uint64(math.MaxUint64)
-	for _, digest := range report.GetCustomerMapDigests() {
+	for _, digest := range mapDigests {
 		if s.CountSharedCustomers == nil {
 			break
 		} else if count, isForeign := s.CountSharedCustomers(digest); isForeign {
-			maxID, s.ForeignMapTime = min(maxID, uint64(count)), now
+			if maxID = min(maxID, uint64(count)); arrivedAt.After(s.ForeignMapTime) {
+				s.ForeignMapTime = arrivedAt
+			}
 		}
 	}
 	return maxID
@@ -132,7 +177,7 @@ func (s *Sums) addTables(edge traffic.EdgeID, report *querypb.StandingReport, no
 	}
 	if tables := s.tables[key]; tables.edges.CheckedAdd(uint32(edge)) {
 		mask := report.GetRuleMask()
-		if s.findMaxCustomerID(report, now) < math.MaxUint64 {
+		if s.findMaxCustomerID(report.GetCustomerMapDigests(), now) < math.MaxUint64 {
 			mask &^= s.listCustomerRules()
 		}
 		if tables.edgesByMask[mask] == nil {
