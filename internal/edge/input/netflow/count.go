@@ -84,7 +84,10 @@ func (m *messageReader) readRecord(t *template, encoded []byte) outcome {
 	e.hasSelectedRecord = true
 
 	statedRate, source, err := m.chooseRate(t)
-	rate := cmp.Or(e.config.OverrideRate, statedRate)
+	rate := statedRate
+	if e.config.OverrideRate != 0 {
+		rate = e.config.OverrideRate
+	}
 	// A capture file can announce its rate later, which then takes precedence over the default.
 	if rate == 0 && err == nil && (e.config.DefaultRate == 0 || m.isVerbatim && t != template5) && m.holdSet(t.id, t, encoded) {
 		return outcomeHeld
@@ -242,7 +245,7 @@ func (m *messageReader) countHalf(t *template, h *half, selection cause, rate ui
 		return counters{}
 	}
 	m.selectedPackets += h.packetCount * uint64(rate)
-	isLate := !m.isVerbatim && r.measureAge(&m.header, m.domain.initMilliseconds, config.KeepsFlowStart) > config.findDelay().Milliseconds()
+	isLate := t.hasTime && !m.isVerbatim && r.measureAge(&m.header, m.domain.initMilliseconds, config.KeepsFlowStart) > m.maxAgeMilliseconds
 	if selection == selected && config.Kind == KindPackets && (h.packetCount > 1 || isLate) {
 		selection = causeWrongKind
 	}

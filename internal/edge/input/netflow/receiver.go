@@ -70,6 +70,8 @@ type messageReader struct {
 	err error
 
 	record record
+	// maxAgeMilliseconds is the delay that the exporter may have.
+	maxAgeMilliseconds int64
 	// lastQuery and lastLookup cache rateTable.find within a set.
 	lastQuery  rateScope
 	lastLookup rateLookup
@@ -267,7 +269,7 @@ func (m *messageReader) readRecords(t *template, content []byte) error {
 	if len(padding) > maxPaddingBytes && !isZero(padding) || len(padding) == len(content) && !isZero(content) {
 		return fmt.Errorf("a set of %d bytes does not fit template %d", len(content), t.id)
 	}
-	m.lastQuery = rateScope{}
+	m.lastQuery, m.maxAgeMilliseconds = rateScope{}, m.exporter.config.findDelay().Milliseconds()
 	m.noteTemplateUse(t)
 	for length := t.splitRecord(&m.record, content); length > 0; length = t.splitRecord(&m.record, content) {
 		if t.content == contentOptions {

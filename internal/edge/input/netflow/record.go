@@ -63,11 +63,10 @@ func (r *record) isNotIP() bool {
 	return r.readUint(slotDestinationIPv4) == 0 && isZero(r.readBytes(slotDestinationIPv6))
 }
 
-// readKeys sets h to the fields of a flow record, with the two ends exchanged if isReversed is set.
+// readKeys sets h, which must be zero, to the fields of a flow record, with the two ends exchanged if isReversed is set.
 // It reports whether the record lacks its addresses, or the protocol or port that it should have.
 // Exporters state 0 for both ports of the fragments after the first, which have neither ports nor TCP flags.
 func (r *record) readKeys(h *packet.Header, hasIPv6First, isReversed bool) (isIncomplete bool) {
-	*h = packet.Header{}
 	source, destination, protocol := slotSourceIPv4, slotDestinationIPv4, uint8(r.readUint(slotProtocol))
 	sourcePort, destinationPort := slotSourcePort, slotDestinationPort
 	if isGeneral := r.has(sourcePort) || r.has(destinationPort); !isGeneral && protocol == traffic.ProtocolTCP {

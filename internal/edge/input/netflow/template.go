@@ -168,8 +168,8 @@ type template struct {
 	// hasIPv6First is set if its IPv6 source precedes any IPv4 source.
 	hasIPv6First bool
 	// These spare each record several tests of spans. hasSection is set if it has the copy of a packet, hasPlainCounters if it has
-	// no other counters than packets and IP bytes, and namesSampler if it has the ID of a sampler or a selector.
-	hasSection, hasPlainCounters, namesSampler bool
+	// no other counters than packets and IP bytes, namesSampler if it has the ID of a sampler or a selector, and hasTime a start or an end.
+	hasSection, hasPlainCounters, namesSampler, hasTime bool
 	// unobserved and reverseUnobserved are the results of listUnobserved.
 	unobserved, reverseUnobserved traffic.FieldSet
 }
@@ -216,6 +216,7 @@ func parseTemplate(setID uint16, data []byte) (_ *template, length int, _ error)
 		}
 		fields[index], t.spans[f.slot] = f, span{uint16(t.minLength), f.length}
 		t.hasIPv6First = t.hasIPv6First || f.slot == slotSourceIPv6 && !t.has(slotSourceIPv4)
+		t.hasTime = t.hasTime || f.slot >= slotStartUptime && f.slot <= slotEndDelta
 		t.statesRate = t.statesRate || f.slot >= slotInterval && f.slot <= slotFlowSelection
 		if f.length == variableLength {
 			isVariable, f.length = true, 1
