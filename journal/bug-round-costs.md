@@ -1,6 +1,6 @@
 # What the fixes after 069217c1 cost
 
-The fixes up to 9ca4aebe touched the paths of packets, summaries and queries. Only the NetFlow decoder was slower in every session of measurement: by 14% alone, and by 21% beside other benchmarks. Nothing was optimized.
+The fixes up to 9ca4aebe touched the paths of packets, summaries and queries. Only the NetFlow decoder was slower in every session of measurement: by 14% alone, and by 21% beside other benchmarks. It has since been [brought back](#netflow-after-its-optimization) to the speed of 069217c1.
 
 ## Method
 
@@ -116,6 +116,21 @@ A fourth session ran four of the bold cases one at a time, for 0.8 s each. Seali
 | `SealWithList/hot/plain` | ms | 7 | 10.1 (9.43 to 11.0) | 9.91 (9.58 to 10.7) | 0.98 |
 | `SealWithList/hot/listed` | ms | 7 | 15.9 (14.2 to 22.3) | 15.8 (14.7 to 19.9) | 0.99 |
 | `Plan`, 4,000 edges, tenfold load | ms | 7 | 5.28 (4.52 to 6.54) | 5.18 (4.38 to 6.23) | 0.98 |
+
+## NetFlow after its optimization
+
+Each record had tested the template's fields again for its counters, its sampler, its times and the fields that it lacks, and had checked its counters in floating point. The template now holds those answers, and a set without a sampler's ID builds its query once.
+
+The same benchmark ran alone, on one core. Other tenants slowed some sessions by up to 70%.
+
+| Step | Runs | 069217c1, µs | Changed, µs | Ratio |
+| --- | --- | --- | --- | --- |
+| Those changes | 9 | 3.69 (3.44 to 3.89) | 3.83 (3.81 to 4.18) | 1.04 |
+| With one lookup of the domain, and one time of a guess, for each datagram | 9 | 3.76 (3.27 to 6.35) | 4.29 (3.77 to 5.20) | **1.14** |
+| With a set's maximum age computed once, and a header cleared once | 4, profiled | 3.69 (3.60 to 3.75) | 3.66 (3.55 to 3.81) | 0.99 |
+| The same | 9 | 6.12 (3.41 to 7.23) | 5.96 (3.60 to 6.31) | 0.97 |
+
+The second step showed no gain. The benchmark's template has no times, and skipping them is about 2% of the last step, which most real templates do not gain. sFlow took 4.34 µs against 4.22 µs in the second session.
 
 ## Not measured
 

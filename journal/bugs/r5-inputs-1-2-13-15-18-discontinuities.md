@@ -29,3 +29,5 @@ A restart keeps the discarded announcements, to compare them with their successo
 ## Cost
 
 An edge with a quiet exporter writes its state file in each epoch in which that has sent a datagram. sFlow edges now change the catalog when they amend, at most every 30 s. A reboot of an sFlow agent degrades its epoch.
+
+The exception for a short silence was [removed later](r5-inputs-15-D3-reach-of-late-evidence.md).

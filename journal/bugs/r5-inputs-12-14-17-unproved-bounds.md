@@ -17,3 +17,5 @@ A lost datagram holds the most records of the shortest template that fit 1,472 b
 ## Tests and cost
 
 `TestLostDatagramOfNetFlow9MayBeFull`, `TestNewDataDirectoryExpectsTheShardsDomains`, `TestDeadDomainIsMissingOnceItsTemplatesAreOverdue` and `TestDeadAgentHasOnlyADeclaredBound`. The bound of a lost datagram of one record is 39 times as wide with the tests' template.
+
+A [second fix](r5-inputs-17-silent-exporter-drops-the-others.md) has replaced the rule for dead streams, and its two tests.

@@ -16,4 +16,4 @@ While a bridge, an XDP program or an earlier TCX program can take packets, an un
 
 ## What remains
 
-A driver that refreshes its counters every 2 s differs by up to 20% in healthy epochs. Adding that to every key would make the bounds useless, so such a driver keeps the old rule (`TestKnownBugAuditMissesLargeBurstWithLateCounters`).
+A driver that refreshes its counters every 2 s differs by up to 20% in healthy epochs. Adding that to every key would make the bounds useless, so such a driver keeps the old rule. It was [narrowed later](r5-J27-D28-allowances-of-the-audit.md).

@@ -13,3 +13,5 @@ Found by the tester of outside reports.
 Marking every flow that could have wrapped was rejected: from 466,000 packets in a record on, healthy exporters would be partial. Most wraps therefore stay invisible, which the manual states.
 
 The tests are `TestTunnelCountsByTheFamilyThatComesFirst`, `TestCutOffNetFlowDatagramMakesTheAnswerPartial` and `TestRecordsWithUnusualFields`. The fixes add two comparisons to each record.
+
+Plausible wraps were [bounded later](r5-reports-11-plausible-wraps.md).

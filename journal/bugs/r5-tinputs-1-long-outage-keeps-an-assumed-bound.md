@@ -17,3 +17,5 @@ Each amends up to `findMaxUnprovedSilence`. For a domain that is at least an hou
 ## Tests and cost
 
 `TestLongOutageOfADomainAmendsEveryEpochWithAnAssumedLoad`, `TestDomainThatIsDeadAcrossARestartAmendsTheEpochsSinceThat` and `TestOutageBeyondTheSilenceTimeoutAmendsEveryEpochWithAnAssumedLoad`. The further epochs were already partial.
+
+A [later fix](r5-inputs-17-silent-exporter-drops-the-others.md) has removed the assumed load, and with it this reach and these tests.

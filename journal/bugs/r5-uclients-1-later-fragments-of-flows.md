@@ -1,4 +1,4 @@
-# uclients-1: later fragments of NetFlow were billed to another customer
+# uclients-1, 5: later fragments of NetFlow were billed to another customer
 
 Found by the tester of clients, with softflowd.
 
@@ -10,7 +10,7 @@ Two customers shared an address, and one owned UDP port 443. Of its 1,500 packet
 
 Exporters state 0 for both ports of a later fragment, and `readKeys` took that for port 0. An sFlow record without a raw header had the same mistake.
 
-A second cause lay behind it. The recorder adds one ambiguous sample for each record whose customer is undecided, so a flow of 1,000 packets without ports raised the upper bounds by one packet.
+A second cause lay behind it, which that tester also found with records that have no port fields (uclients-5). The recorder adds one ambiguous sample for each record whose customer is undecided, so a flow of 1,000 packets without ports raised the upper bounds by one packet.
 
 ## Fix
 

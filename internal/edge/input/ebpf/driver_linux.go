@@ -20,6 +20,7 @@ var (
 	// consumedStatistic matches the names of the other drivers' counters of such packets. Some are
 	// sums of others, which only widens the bound.
 	consumedStatistic = regexp.MustCompile(`(?i)xdp.*(drop|abort|redirect|tx)`)
+	dropStatistic     = regexp.MustCompile(`(?i)xdp[_ ]?drop`)
 )
 
 // driverDrops is the state of an interface's XDP program, if that can consume packets that the interface's counters lack.
@@ -64,6 +65,17 @@ func (c *Capture) hasDriverProgram(index uint32) bool {
 	return len(mode) == 1 && mode[0] != nl.XDP_ATTACHED_NONE && mode[0] != nl.XDP_ATTACHED_SKB
 }
 
+// sumConsumedPackets sums a driver's consumedStatistic. The sum bounds nothing unless one of them counts drops.
+func sumConsumedPackets(statistics map[string]int64) (packetCount int64, hasDropCount bool) {
+	for name, count := range statistics {
+		if consumedStatistic.MatchString(name) && !strings.Contains(name, "bytes") {
+			packetCount += count
+			hasDropCount = hasDropCount || dropStatistic.MatchString(name)
+		}
+	}
+	return packetCount, hasDropCount
+}
+
 // readDriverDrops takes an attachment's xdpIndexes. Its error explains why the result has a program and no counts.
 func (c *Capture) readDriverDrops(indexes []uint32) (driverDrops, error) {
 	if !slices.ContainsFunc(indexes, c.hasDriverProgram) {
@@ -90,12 +102,8 @@ func (c *Capture) readDriverDrops(indexes []uint32) (driverDrops, error) {
 			continue
 		}
 		statistics, _ := readDriverStatistics(c.socket, name) // It fails for a driver without statistics.
-		for statistic, count := range statistics {
-			if consumedStatistic.MatchString(statistic) && !strings.Contains(statistic, "bytes") {
-				counts[index] += count
-			}
-		}
-		if _, hasCount := counts[index]; !hasCount {
+		var hasDropCount bool
+		if counts[index], hasDropCount = sumConsumedPackets(statistics); !hasDropCount {
 			return driverDrops{IsAttached: true}, fmt.Errorf("the driver %s of %q is not known to count what XDP drops, and has no statistic of it", driver, name)
 		}
 	}

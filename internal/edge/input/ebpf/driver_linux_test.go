@@ -85,3 +85,14 @@ func TestReportsXDPDropsFromDriverStatistics(t *testing.T) {
 		t.Errorf("totals are %+v, expected 7 lost packets", measurement.Totals)
 	}
 }
+
+func TestDriverStatisticsNeedACountOfDrops(t *testing.T) {
+	for name, expected := range map[string]bool{
+		"rx_xdp_drop": true, "queue_0_rx_xdp_drop": true, "Rx ring  0 XDP drops": true, "Queue[0] XdpDrop": true,
+		"rx_xdp_tx": false, "xdp_tx_drops": false, "rx_xdp_redirect": false, "rx_dropped": false,
+	} {
+		if _, actual := sumConsumedPackets(map[string]int64{name: 1}); actual != expected {
+			t.Errorf("%q counts XDP's drops: %t, expected %t", name, actual, expected)
+		}
+	}
+}
