@@ -23,3 +23,5 @@ No epoch has an assumed load any more, so [the longer reach of tinputs-1](r5-tin
 ## Cost
 
 The summary has a new flag, and sample rows a new degradation. Both need feature version 5.
+
+The test of alerts found that a standing query still added the estimate to its bounds, so its alert never cleared. The check of corrected dates has no test for this reason.

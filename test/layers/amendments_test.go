@@ -358,7 +358,7 @@ func TestAmendmentFromBeforeAMoveIsAnsweredWithoutTheFirstShard(t *testing.T) {
 }
 
 // The last span is the closest to another, and the epoch between them has no evidence against it.
-func TestLimitSpansBeyondTheMaximumMarkTheEpochsBetweenTwo(t *testing.T) {
+func TestKnownBugSpansBeyondTheMaximumMarkTheEpochsBetweenTwo(t *testing.T) {
 	runFlowFleet(t, func(_ *testing.T, f *flowFleet) {
 		epoch := traffic.EpochAt(time.Now())
 		time.Sleep(time.Minute)

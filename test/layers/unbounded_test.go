@@ -71,13 +71,14 @@ func TestEdgeWithAnUnboundedLossIsMissingAndKeepsItsCounts(t *testing.T) {
 	})
 }
 
+// The rule on src_port has a standing query, and that on dst_port reads a pushed table.
 func TestCountsBesideAnUnboundedLossFireAndClearAlerts(t *testing.T) {
 	runFleet(t, func(f *fleet) {
 		var packetCount atomic.Uint64
 		packetCount.Store(100)
 		f.startSwitches(&packetCount, traffic.EpochSpan{End: traffic.EpochAt(time.Now().Add(time.Hour))})
 		var config alert.Config
-		for _, dimension := range []traffic.Dimension{traffic.DstPort} {
+		for _, dimension := range []traffic.Dimension{traffic.DstPort, traffic.SrcPort} {
 			config.Rules = append(config.Rules, alert.Rule{Name: dimension.String(), Dimension: dimension, Unit: alert.PacketsPerSecond, Thresholds: alert.Thresholds{Above: 500}})
 		}
 		_, err := f.Admin().SetAlerts(f.t.Context(), config)
@@ -85,7 +86,7 @@ func TestCountsBesideAnUnboundedLossFireAndClearAlerts(t *testing.T) {
 		for _, phase := range []struct {
 			packetCount        uint64
 			expectedAlertCount int
-		}{{100, 0}, {50_000, 1}, {100, 0}} {
+		}{{100, 0}, {50_000, 2}, {100, 0}} {
 			packetCount.Store(phase.packetCount)
 			time.Sleep(3 * time.Minute)
 			state, err := f.Admin().Alerts(f.t.Context())

@@ -234,7 +234,7 @@ func (c clusterCollector) writeDirection(ctx context.Context, w gaugeWriter, dim
 
 // hasCoveredEdge reports whether the rates of answer are known. Otherwise they must not read as 0.
 func hasCoveredEdge(answer *query.Answer) bool {
-	return !answer.Partial || answer.Coverage.CoveredCount > 0
+	return !answer.Partial || answer.Coverage.CoveredEdgeEpochCount > 0
 }
 
 // writeSelection writes the rates of selection in the epoch and the direction of newest, and reports whether any is partial or absent.

@@ -267,8 +267,17 @@ func (q ruleQuerier) querySource(ctx context.Context, request query.Request) (*q
 	if err != nil {
 		return nil, err
 	}
+	countedIDs := base.Coverage.ListCoveredIDs()
+	for _, gap := range base.Coverage.Missing {
+		if !gap.IsUnbounded() {
+			continue
+		}
+		if edge := m.Cluster.ReadCatalog().FindEdge(gap.Edge); edge != nil {
+			countedIDs.Add(uint32(edge.ID))
+		}
+	}
 	m.standingMutex.Lock()
-	table := m.sums.SumTables(q.ruleIndex, base.Epoch, base.Coverage.ListCoveredIDs())
+	table := m.sums.SumTables(q.ruleIndex, base.Epoch, countedIDs)
 	m.standingMutex.Unlock()
 	if request.Epoch = &base.Epoch; table == nil {
 		pulled, err := m.findPulledAnswer(pullRequest{request, q.generation}, base.Revision, q.now)

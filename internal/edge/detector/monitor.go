@@ -201,7 +201,7 @@ func (m *monitor) encodeTable(table epochTable, measurement *sketch.Measurement,
 	for key, estimate := range table.counts {
 		counts = append(counts, m.EncodeCount(key.tuple, estimate, random.Float64()))
 	}
-	size, lost, excess := 1.0, float64(measurement.LostPackets), measurement.ExcessPackets
+	size, lost, excess := 1.0, float64(measurement.BoundLostPackets()), measurement.ExcessPackets
 	if m.CountsBytes {
 		size, lost, excess = float64(measurement.MaxPacketBytes), measurement.BoundLostBytes(), measurement.ExcessBytes
 	}
