@@ -24,4 +24,8 @@ With one order for all, a read of 4 MB would have waited for every waiting step 
 
 The slowest kind is a series of an autonomous system whose count reads whole tables: four of an hour took 28 s at 200 edges, since each step needs most of the pool. The replayed edges sent few sample rows, if any, and answered no pull. `test/finds/run --slow 'read_memory.*'` repeats such a mix with alert rules.
 
-**Not reserved.** Sample rows and pulls have their own limits on rows and rankings. The percentiles of all customers run one at a time with up to 1 GB. The merge of an older epoch is limited by its cache.
+**Reserved later.** Sample rows had only a limit of two rankings of 300 MB, and the percentiles of all customers took up to 1 GB on any machine. Rows now report their keys to the pool of tables. A batch of percentiles is cut to the pool of exports, so a machine with a pool below 1 GB needs more batches, each of which proves the coverage again. That was not timed.
+
+**Not reserved.** A pull holds at most 800 kB and a small share for each edge, admission limits their number, and their cache has 128 MiB. Older epochs are merged two at a time into `cache_bytes`. Both results outlive their read and are shared with alerts, which must not wait for a client's table, so a reservation for the read would not bound them.
+
+**In CI.** `TestEveryReadAndRuleAtItsMaximaStaysWithinTheMemoryBudget` runs 20 kinds of read and 7 of rule in virtual time, and caps the growth of the live heap at 768 MiB. Five runs measured 394 to 428 MiB, and 547 MiB with the pool of tables turned off. So it catches a read that grows by hundreds of megabytes, and only the unit tests catch a lost reservation.

@@ -22,8 +22,8 @@ func (n *Node) ReadMetric(name string) float64 {
 	return value
 }
 
-// FetchText returns the body of the node's reply to a GET of target, which is a path and a query, with the admin token.
-func (n *Node) FetchText(target string) string {
+// Fetch returns the node's reply to a GET of target, which is a path and a query, with the admin token.
+func (n *Node) Fetch(target string) *http.Response {
 	c := n.cluster
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(c.clientConfig.Authority))
@@ -36,8 +36,14 @@ func (n *Node) FetchText(target string) string {
 	request.Header.Set("Authorization", "Bearer "+c.clientConfig.Token)
 	response, err := transport.RoundTrip(request)
 	testkit.RequireNoError(c.t, err)
+	return response
+}
+
+// FetchText returns the body of the reply of Fetch.
+func (n *Node) FetchText(target string) string {
+	response := n.Fetch(target)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	testkit.RequireNoError(c.t, err)
+	testkit.RequireNoError(n.cluster.t, err)
 	return string(text)
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"context"
+	"net/http"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -10,7 +11,9 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
@@ -19,9 +22,9 @@ import (
 )
 
 const (
-	// maxBatchSampleCount limits the steps times the customers that are in memory, at 12 bytes each. Each
+	// maxBatchSampleCount limits the steps times the customers that are in memory, at sampleBytes each. Each
 	// batch proves the coverage of every step again. journal/percentiles-of-all-customers.md has the figures.
-	maxBatchSampleCount = 80 << 20
+	maxBatchSampleCount, sampleBytes = 80 << 20, 12
 	// tileKeyCount is how many customers are copied out of the steps at once. Each visit of a step misses the cache and the TLB.
 	tileKeyCount = 32
 	// tileStepCount estimates fill a cache line.
@@ -36,8 +39,8 @@ type PercentileBatch struct {
 
 // ComputeAllPercentiles is ComputePercentiles for every customer of the fleet or of one region, and for the traffic without one.
 // It calls write with one batch after another. A customer that was dropped before the period has no result.
-// request.End must not be in the future, so that all batches have the same steps.
-func ComputeAllPercentiles(ctx context.Context, backend api.Backend, request query.Request, percentile int, write func(PercentileBatch) error) error {
+// request.End must not be in the future, so that all batches have the same steps. A batch fits into pool, which it holds until it is ranked.
+func ComputeAllPercentiles(ctx context.Context, backend api.Backend, pool *querybudget.Pool, request query.Request, percentile int, write func(PercentileBatch) error) error {
 	names, err := backend.ListCustomers(ctx)
 	if err != nil {
 		return err
@@ -47,27 +50,46 @@ func ComputeAllPercentiles(ctx context.Context, backend api.Backend, request que
 	if stepCount > maxPercentileSampleCount {
 		return query.NewBadRequest("%d steps exceed the limit of %d", stepCount, maxPercentileSampleCount)
 	}
-	batchCount := (len(names)*stepCount-1)/maxBatchSampleCount + 1
+	batchCount := (len(names)*stepCount-1)/int(min(pool.CapacityBytes()/sampleBytes+1, maxBatchSampleCount)) + 1
 	batchLength := min((len(names)-1)/batchCount+1, query.MaxDenseKeyCount)
 	request.Dimension, request.Keys, request.IsPushedOnly = traffic.Customer, []string{traffic.NoneName}, true
 	for firstID := 0; firstID < len(names); firstID += batchLength {
 		batchNames := names[firstID:min(firstID+batchLength, len(names))]
 		request.DenseKeys = &traffic.KeyRange{First: traffic.Key{Value: uint64(firstID)}, Last: traffic.Key{Value: uint64(firstID + len(batchNames) - 1)}}
-		batchContext, cancel := context.WithTimeout(ctx, MaxBatchDuration)
-		steps, err := readPercentileSteps(batchContext, backend, request, percentile)
-		cancel()
+		answer, err := computeBatch(ctx, backend, pool, request, percentile, batchNames, int64(len(batchNames)*stepCount*sampleBytes))
 		if err != nil {
 			return err
 		}
-		steps.rankDense(batchNames)
-		if err := write(PercentileBatch{steps.answer, firstID+batchLength >= len(names)}); err != nil {
+		if err := write(PercentileBatch{answer, firstID+batchLength >= len(names)}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// MaxBatchDuration limits the time in which the steps of a PercentileBatch are read.
+// computeBatch returns the percentiles of the customers with names, whose steps take byteCount bytes of pool.
+func computeBatch(ctx context.Context, backend api.Backend, pool *querybudget.Pool, request query.Request, percentile int, names []string, byteCount int64) (*Percentiles, error) {
+	ctx, cancel := context.WithTimeout(ctx, MaxBatchDuration)
+	defer cancel()
+	release, err := pool.Reserve(ctx, byteCount)
+	if err != nil {
+		return nil, NewExportPoolError(pool)
+	}
+	defer release()
+	steps, err := readPercentileSteps(ctx, backend, request, percentile)
+	if err != nil {
+		return nil, err
+	}
+	steps.rankDense(names)
+	return steps.answer, nil
+}
+
+// NewExportPoolError returns the refusal of a read that has waited for pool in vain.
+func NewExportPoolError(pool *querybudget.Pool) error {
+	return errortype.NewProblem(http.StatusTooManyRequests, "other exports hold the %d bytes that this coordinator has for them", pool.CapacityBytes())
+}
+
+// MaxBatchDuration limits the time in which a PercentileBatch gets its memory and reads its steps.
 const MaxBatchDuration = 50 * time.Second
 
 // rankDense sets the results of the customers with names, which the Row.Dense of each point has. It leaves one processor to Raft and ingest.

@@ -34,7 +34,7 @@ func (s *server) serveAllPercentiles(w http.ResponseWriter, r *http.Request, par
 	w = newStallWriter(w, func() bool { return hasQueueWaiter(r.Context()) })
 	controller, isStarted := http.NewResponseController(w), false
 	queueErr := runInQueue(r.Context(), func() {
-		err = report.ComputeAllPercentiles(r.Context(), s.Backend, request, percentile, func(batch report.PercentileBatch) error {
+		err = report.ComputeAllPercentiles(r.Context(), s.Backend, s.Memory.Exports, request, percentile, func(batch report.PercentileBatch) error {
 			_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 			if !isStarted {
 				isStarted = true

@@ -12,7 +12,6 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/api/report"
 	"github.com/rivermark/sketchmon/internal/api/stepexport"
-	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -137,7 +136,7 @@ func (s *server) reserveExports(ctx context.Context, maxExportCount int) (export
 	pool, exportBytes := s.Memory.Exports, report.EstimateExportBytes(len(names))
 	exportCount = int(max(min(pool.CapacityBytes()/exportBytes, int64(maxExportCount)), 1))
 	if release, err = pool.Reserve(ctx, int64(exportCount)*exportBytes); err != nil {
-		return 0, nil, errortype.NewProblem(http.StatusTooManyRequests, "other exports hold the %d bytes that this coordinator has for them", pool.CapacityBytes())
+		return 0, nil, report.NewExportPoolError(pool)
 	}
 	return exportCount, release, nil
 }

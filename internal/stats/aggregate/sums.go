@@ -29,9 +29,11 @@ func (s *Sums) TakeSorted() Entries {
 // ResetKeys is Reset for about keyCount keys in the hash table. Until the next reset, use either Add or AddSparse.
 func (s *Sums) ResetKeys(keyCount int) { s.accumulator.reset(keyCount) }
 
-// AddSparse adds keys, whose indexes are those of counts. Unlike Add, its cost does not grow with the values of the keys.
-func (s *Sums) AddSparse(keys []summary.IndexedKey, counts []summary.Counts) {
+// AddSparse adds keys, whose indexes are those of counts, and returns how many were new. Unlike Add, its cost does not grow with the values of the keys.
+func (s *Sums) AddSparse(keys []summary.IndexedKey, counts []summary.Counts) (newKeyCount int) {
+	keyCount := len(s.accumulator.entries)
 	for chunk := range slices.Chunk(keys, maxReservedCount) {
 		s.accumulator.addHashed(chunk, counts)
 	}
+	return len(s.accumulator.entries) - keyCount
 }

@@ -1,11 +1,13 @@
 package rowstore
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/parallel"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
@@ -13,8 +15,11 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+// keyMemoryBytes is the memory of a key in one worker's sum and in the sorted copies of that, and tupleMemoryBytes that of its entry in a dictionary.
+const keyMemoryBytes, tupleMemoryBytes = 160, 150
+
 // sumRows returns the table of q in tier for each group that has a row. Without Scope.Selector, the group is "".
-// The tables have no Scopes. If countsRows is set, each row counts as one packet.
+// The tables have no Scopes. If countsRows is set, each row counts as one packet. It reports their memory to querybudget.UseMemory.
 func (s *Selection) sumRows(ctx context.Context, q Query, tier int, countsRows bool) (map[string]*aggregate.Table, error) {
 	var fields []*samplerow.FieldColumns
 	var columns []int
@@ -29,6 +34,8 @@ func (s *Selection) sumRows(ctx context.Context, q Query, tier int, countsRows b
 	if s.scope.Selector != nil {
 		columns = append(columns, groupColumns...)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	summers := make([]*rowSummer, parallel.CountWorkers())
 	err := s.Scan(ctx, q.Filter, tier, columns, len(summers), func(worker int) Visitor {
 		summer := &rowSummer{
@@ -38,9 +45,16 @@ func (s *Selection) sumRows(ctx context.Context, q Query, tier int, countsRows b
 		if summers[worker] = summer; s.scope.Selector != nil {
 			summer.groups = newGroupIndex(s, summer.loadTable)
 		}
-		return summer.addBatch
+		return func(batch *Batch) {
+			if ctx.Err() != nil {
+				return
+			}
+			if err := querybudget.UseMemory(ctx, summer.addBatch(batch)); err != nil {
+				cancel(err)
+			}
+		}
 	})
-	if err != nil {
+	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return nil, err
 	}
 	return mergeSummers(slices.DeleteFunc(summers, func(summer *rowSummer) bool { return summer == nil })), nil
@@ -114,7 +128,9 @@ func (r *rowSummer) loadTable(group string) *keyTable {
 	return r.tables[group]
 }
 
-func (r *rowSummer) addBatch(batch *Batch) {
+// addBatch returns the memory of the keys that batch has added.
+func (r *rowSummer) addBatch(batch *Batch) (addedBytes int) {
+	tupleCount := len(r.dictionary)
 	var table, previousTable *keyTable
 	if r.groups == nil {
 		table = r.loadTable("")
@@ -145,10 +161,11 @@ func (r *rowSummer) addBatch(batch *Batch) {
 		}
 	}
 	for _, changed := range r.changedTables {
-		changed.sums.AddSparse(changed.keys, r.counts)
+		addedBytes += changed.sums.AddSparse(changed.keys, r.counts) * keyMemoryBytes
 		changed.keys = changed.keys[:0]
 	}
 	r.changedTables = r.changedTables[:0]
+	return addedBytes + (len(r.dictionary)-tupleCount)*tupleMemoryBytes
 }
 
 // addKey adds the key of tuple to table, and returns its new element of r.counts, or nil if the query excludes it.
