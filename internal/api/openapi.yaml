@@ -1479,6 +1479,7 @@ components:
         edge_count: {type: integer}
         connected_edge_count: {type: integer}
         backlog_count: {type: integer}
+        deferring: {type: boolean, description: "The leader has deferred a summary in the last minute, because the disks are nearly full."}
         coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
         preferred_leader: {type: string, description: The member that leads while all are healthy. Absent unless the shard shares its machines.}
         feature_version: {type: integer, description: "Rises once every member runs a release that has it. Absent if no reachable member reports one."}

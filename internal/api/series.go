@@ -117,8 +117,8 @@ type Point struct {
 	IsRosterUnconfirmed bool `json:"roster_unconfirmed,omitempty"`
 	// IsLoadUnknown is as in query.Coverage, and is also set if the share of traffic cannot be estimated.
 	IsLoadUnknown bool `json:"load_unknown,omitempty"`
-	// HasConflict is query.Coverage.HasConflict.
-	HasConflict bool `json:"-"`
+	// HasLossOutsideBounds is query.Coverage.HasLossOutsideBounds.
+	HasLossOutsideBounds bool `json:"-"`
 	// Total is as in query.Answer. EstimatedTotal is as in query.Coverage, and is set only in a partial point.
 	Total          float64 `json:"total"`
 	EstimatedTotal float64 `json:"estimated_total,omitempty"`
@@ -361,7 +361,7 @@ func (s *Series) addPoint(answer *query.Answer, keyCount int) {
 		EstimatedTrafficShare: trafficShare,
 		IsRosterUnconfirmed:   coverage.IsRosterUnconfirmed || answer.MayLackJoins,
 		IsLoadUnknown:         coverage.IsLoadUnknown || coverage.IsRosterUnconfirmed || len(coverage.UnmappedCustomers) > 0,
-		HasConflict:           coverage.HasConflict(),
+		HasLossOutsideBounds:  coverage.HasLossOutsideBounds(),
 		IsBelowResolution:     result.IsBelowResolution,
 		IsUnknown:             result.IsUnknown,
 		HasNoCoveredEdge:      result.HasNoCoveredEdge,

@@ -67,6 +67,8 @@ type ShardStatus struct {
 	ConnectedEdgeCount int                 `json:"connected_edge_count"`
 	BacklogCount       int                 `json:"backlog_count"` // summaries that edges have yet to backfill
 	Coordinators       []CoordinatorStatus `json:"coordinators"`
+	// IsDeferring is set if the leader has deferred a summary in the last minute, because the disks are nearly full.
+	IsDeferring bool `json:"deferring,omitempty"`
 	// PreferredLeader is the member that leads while all are healthy. It is empty unless the shard shares its machines.
 	PreferredLeader string `json:"preferred_leader,omitempty"`
 	// FeatureVersion is 0 if no reachable member reports one.

@@ -18,6 +18,9 @@ func (c *Catalog) PrepareAmendment(id traffic.EdgeID, spans traffic.EpochSpans) 
 	if c.FeatureVersion() < FourthFeatureVersion {
 		return change, fmt.Errorf("%w: an amendment needs feature version %d, and the cluster has %d; upgrade every coordinator", ErrConflict, FourthFeatureVersion, c.FeatureVersion())
 	}
+	if c.FeatureVersion() < FifthFeatureVersion {
+		spans = spans.ClearLosses()
+	}
 	if added := c.ListNewSpans(id, spans); len(added) > 0 {
 		change.Amendments = Amendments{id: added}
 	}

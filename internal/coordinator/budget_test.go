@@ -61,8 +61,8 @@ func checkLeastBudget(t *testing.T, names ...string) {
 			if slices.ContainsFunc(shortened, func(level api.HistoryLevel) bool { return level.Level != "minute" && level.Level != "five_minutes" }) {
 				t.Fatalf("%s has shortened %+v, expected only minutes and five-minute periods", node.Config.Name, shortened)
 			}
-			if evicts && !hasEvictedMinutes || !evicts && len(shortened) > 0 || history.CoarseningFactor == 1 || history.BudgetBytes > member.MinHistoryBytes {
-				t.Fatalf("%s has the history %+v, expected coarsening, and evicted minutes before %s: %t", node.Config.Name, history, whole.End, evicts)
+			if evicts && !hasEvictedMinutes || !evicts && len(shortened) > 0 || (history.CoarseningFactor > 1) != evicts || (history.BudgetBytes <= member.MinHistoryBytes) != evicts {
+				t.Fatalf("%s has the history %+v, expected coarsening and evicted minutes before %s: %t", node.Config.Name, history, whole.End, evicts)
 			}
 			request := whole
 			request.Start, request.End = start.Add(20*time.Minute), start.Add(21*time.Minute)

@@ -24,6 +24,10 @@ func TestShardWithFullDisksDefersSummariesAndLosesNone(t *testing.T) {
 			time.Sleep(2 * time.Minute)
 			answer, err := c.Admin().Query(t.Context(), query.Request{Dimension: traffic.DstPort})
 			testkit.RequireNoError(t, err)
+			status, err := c.Admin().Status(t.Context())
+			if err != nil || status.Shards[0].IsDeferring != answer.Partial {
+				t.Errorf("the status is %+v, %v, expected deferring=%t", status.Shards, err, answer.Partial)
+			}
 			return !answer.Partial
 		}
 		for fullCount, node := range c.Shards[0][:2] {
@@ -45,6 +49,33 @@ func TestShardWithFullDisksDefersSummariesAndLosesNone(t *testing.T) {
 		answer, err := c.Admin().Query(t.Context(), query.Request{Dimension: traffic.DstPort, Start: start, End: end})
 		if err != nil || answer.Partial || answer.Total != float64(expected) {
 			t.Errorf("the range with the deferred epochs is %+v, %v, expected all %d packets", answer, err, expected)
+		}
+	})
+}
+
+// The shard is stopped during the day, in which it would only defer each summary.
+func TestKnownBugSummariesThatAreDeferredForOverADayAreLost(t *testing.T) {
+	testkit.SkipUnlessSlowTier(t, "runs for a day of virtual time")
+	testcluster.Run(t, func(t *testing.T) {
+		const totalBytes = 100 << 30
+		c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Retention: time.Minute})
+		host, node := c.NewHost("edge-1"), c.Shards[0][0]
+		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "fra"}))
+		host.Start()
+		time.Sleep(time.Minute)
+		node.SetFreeSpace(1<<20, totalBytes)
+		start := time.Now().Truncate(time.Minute).Add(time.Minute)
+		time.Sleep(3 * time.Minute)
+		host.SetCutOff(true)
+		c.StopShard(0)
+		time.Sleep(24*time.Hour + 10*time.Minute)
+		node.SetFreeSpace(totalBytes, totalBytes)
+		c.StartShard(0)
+		host.SetCutOff(false)
+		time.Sleep(10 * time.Minute)
+		answer, err := c.Admin().Query(t.Context(), query.Request{Dimension: traffic.DstPort, Start: start, End: start.Add(time.Minute)})
+		if err != nil || !answer.Partial || answer.Total != 0 {
+			t.Errorf("the deferred minute is %+v, %v; if it has counts, the bug is gone", answer, err)
 		}
 	})
 }

@@ -13,6 +13,22 @@ const MaxSpanCount = 256
 type EpochSpan struct {
 	First Epoch `json:"first"`
 	End   Epoch `json:"end"`
+	// LostPackets estimates what an amended span lacks. It is 0 if that is not known, and needs feature version 5 in a store.
+	LostPackets uint64 `json:"lost_packets,omitempty"`
+}
+
+// join returns the span from s to later, which does not start earlier. Overlapping spans are taken to state the same loss.
+func (s EpochSpan) join(later EpochSpan) EpochSpan {
+	switch {
+	case s.LostPackets == 0 || later.LostPackets == 0:
+		s.LostPackets = 0
+	case later.First < s.End:
+		s.LostPackets = max(s.LostPackets, later.LostPackets)
+	default:
+		s.LostPackets += later.LostPackets
+	}
+	s.End = max(s.End, later.End)
+	return s
 }
 
 // EpochSpans is a set of epochs. Its spans ascend, and neither touch nor are empty. No method modifies it.
@@ -26,7 +42,7 @@ func (s EpochSpans) Add(added ...EpochSpan) (union EpochSpans) {
 		switch last := len(union) - 1; {
 		case span.First >= span.End:
 		case last >= 0 && span.First <= union[last].End:
-			union[last].End = max(union[last].End, span.End)
+			union[last] = union[last].join(span)
 		default:
 			union = append(union, span)
 		}
@@ -38,10 +54,29 @@ func (s EpochSpans) Add(added ...EpochSpan) (union EpochSpans) {
 				closest = index
 			}
 		}
-		union[closest-1].End = union[closest].End
+		union[closest-1] = union[closest-1].join(union[closest])
 		union = slices.Delete(union, closest, closest+1)
 	}
 	return union
+}
+
+// AddLoss is Add for a span whose LostPackets no span of s has yet.
+func (s EpochSpans) AddLoss(added EpochSpan) EpochSpans {
+	for _, span := range s.Clip(added) {
+		if added.LostPackets > 0 {
+			added.LostPackets += span.LostPackets
+		}
+	}
+	return s.Add(added)
+}
+
+// ClearLosses returns the same epochs without their LostPackets.
+func (s EpochSpans) ClearLosses() EpochSpans {
+	cleared := slices.Clone(s)
+	for index := range cleared {
+		cleared[index].LostPackets = 0
+	}
+	return cleared
 }
 
 // Prune returns the spans that end after horizon.
@@ -56,14 +91,17 @@ func (s EpochSpans) Clip(period EpochSpan) (clipped EpochSpans) {
 		if span.First >= period.End {
 			break
 		}
-		clipped = append(clipped, EpochSpan{First: max(span.First, period.First), End: min(span.End, period.End)})
+		clipped = append(clipped, EpochSpan{First: max(span.First, period.First), End: min(span.End, period.End), LostPackets: span.LostPackets})
 	}
 	return clipped
 }
 
-// DeleteContained returns the spans that have an epoch outside other.
+// DeleteContained returns the spans that have an epoch outside other, or a greater loss than it states. An unknown loss is the greatest.
 func (s EpochSpans) DeleteContained(other EpochSpans) EpochSpans {
-	return slices.DeleteFunc(slices.Clone(s), func(span EpochSpan) bool { return other.CountEpochs(span) == int(span.End-span.First) })
+	return slices.DeleteFunc(slices.Clone(s), func(span EpochSpan) bool {
+		clipped := other.Clip(span)
+		return len(clipped) == 1 && clipped[0].join(span) == clipped[0] && clipped[0].First == span.First
+	})
 }
 
 // CountEpochs returns the number of its epochs that are within period.

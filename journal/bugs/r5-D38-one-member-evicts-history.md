@@ -6,7 +6,7 @@
 
 **Cause.** `combineSpaces` evicted by the smallest limit. Only billing data followed the majority.
 
-**Fix.** Minutes, hours and sample rows are deleted only beyond the limit or the room of a majority. New data is still coarsened for the smallest budget, which deletes nothing and usually keeps a smaller member alive.
+**Fix.** Minutes, hours and sample rows are deleted only beyond the limit or the room of a majority. New data is coarsened for the budget of a majority too. A smaller setting counts only as far as that member's disk needs: it is raised to 60% of its room. The members store the same tables, so a disk that is really smaller must still coarsen them for all, or fill.
 
 **Tests.** `TestBudgetOfOneMemberEvictsNothing`, `TestBudgetOfAMajorityEvictsMinutesOnEveryMember`, `TestHistoryBudgetFollowsSettingsAndDisks`. The first two replace a test that asserted the old behaviour.
 

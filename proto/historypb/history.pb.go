@@ -664,7 +664,9 @@ type EpochRun struct {
 	// The catalog's amendment version. A later amendment of an epoch's roster is not in its tables.
 	AmendmentVersion uint64 `protobuf:"varint,4,opt,name=amendment_version,json=amendmentVersion,proto3" json:"amendment_version,omitempty"`
 	// Unset if there are summaries, and none has egress. Only the other epochs have egress tables.
-	HasEgress     bool `protobuf:"varint,5,opt,name=has_egress,json=hasEgress,proto3" json:"has_egress,omitempty"`
+	HasEgress bool `protobuf:"varint,5,opt,name=has_egress,json=hasEgress,proto3" json:"has_egress,omitempty"`
+	// Set if the totals have the record tags of package aggregate, which need feature version 5.
+	HasRecordTags bool `protobuf:"varint,6,opt,name=has_record_tags,json=hasRecordTags,proto3" json:"has_record_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,13 @@ func (x *EpochRun) GetAmendmentVersion() uint64 {
 func (x *EpochRun) GetHasEgress() bool {
 	if x != nil {
 		return x.HasEgress
+	}
+	return false
+}
+
+func (x *EpochRun) GetHasRecordTags() bool {
+	if x != nil {
+		return x.HasRecordTags
 	}
 	return false
 }
@@ -1323,7 +1332,7 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x10region_revisions\x18\t \x03(\rR\x0fregionRevisions\x12\x1f\n" +
 	"\vtemplate_id\x18\n" +
 	" \x01(\x03R\n" +
-	"templateId\"\xc6\x01\n" +
+	"templateId\"\xee\x01\n" +
 	"\bEpochRun\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +
@@ -1332,7 +1341,8 @@ const file_historypb_history_proto_rawDesc = "" +
 	"\x13customer_map_digest\x18\x03 \x01(\x06R\x11customerMapDigest\x12+\n" +
 	"\x11amendment_version\x18\x04 \x01(\x04R\x10amendmentVersion\x12\x1d\n" +
 	"\n" +
-	"has_egress\x18\x05 \x01(\bR\thasEgress\"\xb9\a\n" +
+	"has_egress\x18\x05 \x01(\bR\thasEgress\x12&\n" +
+	"\x0fhas_record_tags\x18\x06 \x01(\bR\rhasRecordTags\"\xb9\a\n" +
 	"\x06Header\x125\n" +
 	"\apackets\x18\x01 \x01(\v2\x1b.sketchmon.history.v1.ScopeR\apackets\x121\n" +
 	"\x05bytes\x18\x02 \x01(\v2\x1b.sketchmon.history.v1.ScopeR\x05bytes\x12=\n" +

@@ -1747,9 +1747,11 @@ func (*DeclareLabelsResponse) Descriptor() ([]byte, []int) {
 
 // EpochSpan is the epochs from first up to end.
 type EpochSpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End   int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// An estimate of what those epochs lack, or 0 if that is not known. Release 069217c1 neither sends nor reads it.
+	LostPackets   uint64 `protobuf:"varint,3,opt,name=lost_packets,json=lostPackets,proto3" json:"lost_packets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1794,6 +1796,13 @@ func (x *EpochSpan) GetFirst() int64 {
 func (x *EpochSpan) GetEnd() int64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *EpochSpan) GetLostPackets() uint64 {
+	if x != nil {
+		return x.LostPackets
 	}
 	return 0
 }
@@ -2131,10 +2140,11 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x17\n" +
-	"\x15DeclareLabelsResponse\"3\n" +
+	"\x15DeclareLabelsResponse\"V\n" +
 	"\tEpochSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"J\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\x12!\n" +
+	"\flost_packets\x18\x03 \x01(\x04R\vlostPackets\"J\n" +
 	"\x12AmendEpochsRequest\x124\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1e.sketchmon.ingest.v1.EpochSpanR\x05spans\"\x15\n" +
 	"\x13AmendEpochsResponse\"\x18\n" +

@@ -139,6 +139,8 @@ type Report struct {
 	CatalogVersion     uint64   `protobuf:"varint,7,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	ConnectedEdgeCount int64    `protobuf:"varint,8,opt,name=connected_edge_count,json=connectedEdgeCount,proto3" json:"connected_edge_count,omitempty"`
 	BacklogCount       int64    `protobuf:"varint,9,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
+	// Set if it has deferred a summary lately, for lack of disk space.
+	IsDeferring bool `protobuf:"varint,160,opt,name=is_deferring,json=isDeferring,proto3" json:"is_deferring,omitempty"`
 	// Edges that are not in the roster, and have tried to connect lately.
 	UnknownEdgeIds []uint32 `protobuf:"varint,10,rep,packed,name=unknown_edge_ids,json=unknownEdgeIds,proto3" json:"unknown_edge_ids,omitempty"`
 	// The first of the []api.UnenrolledHost that the catalog lacks.
@@ -265,6 +267,13 @@ func (x *Report) GetBacklogCount() int64 {
 		return x.BacklogCount
 	}
 	return 0
+}
+
+func (x *Report) GetIsDeferring() bool {
+	if x != nil {
+		return x.IsDeferring
+	}
+	return false
 }
 
 func (x *Report) GetUnknownEdgeIds() []uint32 {
@@ -4365,6 +4374,7 @@ type Amendment_Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	LostPackets   uint64                 `protobuf:"varint,3,opt,name=lost_packets,json=lostPackets,proto3" json:"lost_packets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4413,6 +4423,13 @@ func (x *Amendment_Span) GetEnd() int64 {
 	return 0
 }
 
+func (x *Amendment_Span) GetLostPackets() uint64 {
+	if x != nil {
+		return x.LostPackets
+	}
+	return 0
+}
+
 var file_peerpb_peer_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.MethodOptions)(nil),
@@ -4443,7 +4460,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\x05R\x06status\"\x1c\n" +
 	"\x04JSON\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\fR\x05value\"\xcb\t\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\"\xef\t\n" +
 	"\x06Report\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -4454,7 +4471,8 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x0fcatalog_version\x18\a \x01(\x04R\x0ecatalogVersion\x120\n" +
 	"\x14connected_edge_count\x18\b \x01(\x03R\x12connectedEdgeCount\x12#\n" +
-	"\rbacklog_count\x18\t \x01(\x03R\fbacklogCount\x12(\n" +
+	"\rbacklog_count\x18\t \x01(\x03R\fbacklogCount\x12\"\n" +
+	"\fis_deferring\x18\xa0\x01 \x01(\bR\visDeferring\x12(\n" +
 	"\x10unknown_edge_ids\x18\n" +
 	" \x03(\rR\x0eunknownEdgeIds\x12B\n" +
 	"\x10unenrolled_hosts\x18) \x01(\v2\x17.sketchmon.peer.v2.JSONR\x0funenrolledHosts\x12\x17\n" +
@@ -4802,13 +4820,14 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12 \n" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\"G\n" +
 	"\fAuditEntries\x127\n" +
-	"\aentries\x18\x01 \x03(\v2\x1d.sketchmon.peer.v2.AuditEntryR\aentries\"\x88\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x1d.sketchmon.peer.v2.AuditEntryR\aentries\"\xab\x01\n" +
 	"\tAmendment\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x127\n" +
-	"\x05spans\x18\x02 \x03(\v2!.sketchmon.peer.v2.Amendment.SpanR\x05spans\x1a.\n" +
+	"\x05spans\x18\x02 \x03(\v2!.sketchmon.peer.v2.Amendment.SpanR\x05spans\x1aQ\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end2\xa2)\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\x12!\n" +
+	"\flost_packets\x18\x03 \x01(\x04R\vlostPackets2\xa2)\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +

@@ -1127,6 +1127,7 @@ type AmendedSpan struct {
 	Edge          uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	FirstEpoch    int64                  `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	EndEpoch      int64                  `protobuf:"varint,3,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
+	LostPackets   uint64                 `protobuf:"varint,4,opt,name=lost_packets,json=lostPackets,proto3" json:"lost_packets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1178,6 +1179,13 @@ func (x *AmendedSpan) GetFirstEpoch() int64 {
 func (x *AmendedSpan) GetEndEpoch() int64 {
 	if x != nil {
 		return x.EndEpoch
+	}
+	return 0
+}
+
+func (x *AmendedSpan) GetLostPackets() uint64 {
+	if x != nil {
+		return x.LostPackets
 	}
 	return 0
 }
@@ -1702,12 +1710,13 @@ const file_querypb_query_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\x03 \x01(\x03R\n" +
 	"firstEpoch\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x03R\tlastEpoch\"_\n" +
+	"last_epoch\x18\x04 \x01(\x03R\tlastEpoch\"\x82\x01\n" +
 	"\vAmendedSpan\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x03R\n" +
 	"firstEpoch\x12\x1b\n" +
-	"\tend_epoch\x18\x03 \x01(\x03R\bendEpoch\"F\n" +
+	"\tend_epoch\x18\x03 \x01(\x03R\bendEpoch\x12!\n" +
+	"\flost_packets\x18\x04 \x01(\x04R\vlostPackets\"F\n" +
 	"\x05Tuple\x12\x12\n" +
 	"\x04high\x18\x01 \x03(\x04R\x04high\x12\x10\n" +
 	"\x03low\x18\x02 \x03(\x04R\x03low\x12\x17\n" +

@@ -1,6 +1,7 @@
 package labels
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func (f *fleet) assertMissing(reader *client.Client, text string, expected ...st
 }
 
 // An edge that the roster exempts from the direction is not missing.
-func TestKnownBugRowsMisstateWhyAnEdgeLacksTheDirection(t *testing.T) {
+func TestRowsStateWhyAnEdgeLacksTheDirection(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {
 		f := startFleet(t, 0)
@@ -33,7 +34,12 @@ func TestKnownBugRowsMisstateWhyAnEdgeLacksTheDirection(t *testing.T) {
 		time.Sleep(6 * time.Minute)
 		const egress = "direction=egress&dimension=dst_port&start=4m&end=2m"
 		f.assertMissing(f.Admin(), egress, "lon-1 direction_not_counted")
-		f.assertMissing(f.Admin(), egress+"&source=rows", "lon-1 samples_not_retained")
+		f.assertMissing(f.Admin(), egress+"&source=rows", "lon-1 direction_not_counted")
+		epoch := fmt.Sprint(traffic.EpochAt(time.Now().Add(-2 * time.Minute)))
+		f.assertMissing(f.Admin(), "direction=egress&dimension=dst_port&source=rows&epoch="+epoch, "lon-1 direction_not_counted")
+		// History now has only minutes, and the range starts within one.
+		time.Sleep(25*time.Minute + traffic.EpochDuration)
+		f.assertMissing(f.Admin(), "direction=egress&dimension=dst_port&source=rows&start=29m&end=24m", "lon-1 direction_not_counted")
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
-	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -26,9 +25,6 @@ func TestAnswersNameAnEdgeInTheWrongLayer(t *testing.T) {
 		} {
 			answer := f.query(request)
 			expected, expectedReason := 100*answer.End.Sub(answer.Start).Seconds(), traffic.ReasonWrongLayer
-			if source == query.SourceRows {
-				expectedReason = pull.ReasonNotRetained // Rows do not store why an edge has none.
-			}
 			if gaps := answer.Coverage.Missing; answer.Source != source || len(gaps) != 1 || gaps[0].Reason != expectedReason || len(answer.Results) != 1 || answer.Results[0].Lower > expected {
 				t.Errorf("the answer from %s is %+v, expected the server's %g packets and %s", source, answer, expected, expectedReason)
 			}

@@ -366,6 +366,13 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	}
 	total := m.sumKey(r.selection, all, "")
 	estimatedTotal := total + m.sumKey(r.selection, ended, "")
+	// A host that is enrolled under an earlier one's name is expected from that one's end, and weighs as much as its first epoch.
+	for _, e := range all {
+		if e.epoch < e.host.firstEpoch && (r.direction == traffic.Ingress || e.host.CountsEgress) {
+			e.flows = e.host.listFlows(e.host.firstEpoch, r.direction)
+			estimatedTotal += m.countKey(r.selection, e, "")
+		}
+	}
 	// No coordinator can know the egress of a host that does not count it. The answer must say so, and takes
 	// that host to be as busy as the mean of some others, which is at most the busiest.
 	uncounted := filter(all, func(e edgeEpoch) bool { return r.direction == traffic.Egress && !e.host.CountsEgress && !e.isCountable })

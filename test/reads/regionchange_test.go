@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/api"
+	"github.com/rivermark/sketchmon/internal/coordinator"
+	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/testcluster"
+	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
@@ -65,7 +68,6 @@ func TestTotalsFollowAnEdgeFromRegionToRegion(t *testing.T) {
 		time.Sleep(time.Until(start.Add(3*time.Minute + 5*time.Second)))
 		host.Stop()
 		time.Sleep(time.Until(start.Add(4*time.Minute + 5*time.Second)))
-		changeMinute := changeEpoch.Start().Truncate(time.Minute)
 		check := func(end, fraEnd, lonStart time.Time, missingCount int) {
 			t.Helper()
 			sum := func(start, end time.Time) float64 {
@@ -87,6 +89,54 @@ func TestTotalsFollowAnEdgeFromRegionToRegion(t *testing.T) {
 		check(start.Add(4*time.Minute), changeEpoch.Start(), changeEpoch.Start(), 6)
 		// History now has only the minute of the change.
 		time.Sleep(10 * time.Minute)
-		check(start.Add(3*time.Minute), changeMinute, changeMinute.Add(time.Minute), 6)
+		check(start.Add(3*time.Minute), changeEpoch.Start(), changeEpoch.Start(), 0)
+		check(start.Add(4*time.Minute), changeEpoch.Start(), changeEpoch.Start(), 6)
+	})
+}
+
+// The edge is stopped for two epochs before its change, and delivers those around the change after their retention.
+func TestTotalsOfEachStoredPeriodAreDividedAtAChangeOfRegion(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		f := &fleet{t: t, Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 1, Retention: time.Minute, EditConfig: func(config *coordinator.Config) {
+			config.ReportRetentionDays = 3
+		}})}
+		host := f.startHost("fra-1", api.NewEdge{Region: "fra"}, func(epoch traffic.Epoch) []testcluster.Flow { return listFlows(0, epoch) })
+		hour := time.Now().Truncate(time.Hour)
+		time.Sleep(time.Until(hour.Add(5*time.Minute + 25*time.Second)))
+		host.Stop()
+		time.Sleep(traffic.EpochDuration)
+		host.Start()
+		time.Sleep(traffic.EpochDuration)
+		host.SetCutOff(true)
+		time.Sleep(time.Until(hour.Add(6*time.Minute + 25*time.Second)))
+		must(f.Admin().UpdateEdges(t.Context(), []api.EdgeUpdate{{Name: "fra-1", Region: "lon"}}))
+		change := traffic.EpochAt(time.Now()).End()
+		time.Sleep(4 * time.Minute)
+		host.SetCutOff(false)
+		end := hour.Add(15 * time.Minute)
+		time.Sleep(time.Until(end.Add(2 * time.Second)))
+		host.Stop()
+		testkit.RequireNoError(t, f.Admin().CorrectDates(t.Context(), []string{"fra-1"}, url.Values{"as_of": {end.UTC().Format(time.RFC3339)}}))
+		check := func(level string) {
+			answer := must(f.query("dimension=edge%2Binterface&region=lon" + formatPeriod(hour, hour.Add(time.Hour))))
+			expected := sumTruth(url.Values{"dimension": {"edge+interface"}, "edge": {"fra-1"}}, change, end)
+			if answer.Partial || len(answer.Results) != 2 || slices.ContainsFunc(answer.Results, func(r query.Result) bool { return r.Estimate != expected[r.Key] }) {
+				t.Errorf("from %s, lon has %+v with %+v, expected all of %v", level, answer.Results, answer.Coverage, expected)
+			}
+			answer = must(f.query("dimension=edge&region=fra" + formatPeriod(hour, hour.Add(time.Hour))))
+			if c := answer.Coverage; c.ExpectedEdgeEpochCount-c.CoveredEdgeEpochCount != 2 {
+				t.Errorf("from %s, fra has the coverage %+v, expected 2 missing epochs", level, c)
+			}
+		}
+		time.Sleep(15 * time.Minute)
+		check("minutes")
+		for _, level := range []string{"five-minute periods", "hours"} {
+			f.StopShard(0)
+			time.Sleep(54 * time.Hour)
+			f.StartShard(0)
+			time.Sleep(5 * time.Minute)
+			check(level)
+		}
 	})
 }

@@ -15,6 +15,9 @@ func (d *Document) addHistory(shards []api.ShardStatus) {
 	var sum api.HistoryStatus
 	var coarsened, overloaded []string
 	for _, shard := range shards {
+		if shard.IsDeferring {
+			d.addLine("DEFERRING:    shard %d lacks disk space, and its edges lose the summaries that wait for over a day", shard.Shard)
+		}
 		history := shard.History
 		if history == nil {
 			continue

@@ -181,7 +181,7 @@ func readPercentileSteps(ctx context.Context, backend api.Backend, request query
 	// isGap has an element for each point, and then one for each expired step and each step without an edge.
 	var isGap []bool
 	for _, point := range points {
-		isGap = append(isGap, point.CoveredCount < point.ExpectedCount || point.EstimatedTrafficShare == 0 || point.IsLoadUnknown || point.HasConflict)
+		isGap = append(isGap, point.CoveredCount < point.ExpectedCount || point.EstimatedTrafficShare == 0 || point.IsLoadUnknown || point.HasLossOutsideBounds)
 	}
 	for _, period := range series.Uncovered {
 		end := period.End

@@ -13,6 +13,9 @@ import (
 // maxAmendmentBytes holds traffic.MaxSpanCount spans.
 const maxAmendmentBytes = 8 << 10
 
+// maxAmendedPackets keeps the sums of spans from overflowing.
+const maxAmendedPackets = 1 << 48
+
 func (s *Server) amendEpochs(ctx context.Context, request *ingestpb.AmendEpochsRequest) (*ingestpb.AmendEpochsResponse, error) {
 	edge, err := s.authenticateEdge(ctx)
 	if err != nil {
@@ -22,7 +25,9 @@ func (s *Server) amendEpochs(ctx context.Context, request *ingestpb.AmendEpochsR
 	_, latestClock := s.config.Roster.ReadClockRange()
 	var spans []traffic.EpochSpan
 	for _, span := range request.GetSpans() {
-		spans = append(spans, traffic.EpochSpan{First: max(traffic.Epoch(span.GetFirst()), 0), End: min(traffic.Epoch(span.GetEnd()), traffic.EpochAt(latestClock)+1)})
+		spans = append(spans, traffic.EpochSpan{
+			First: max(traffic.Epoch(span.GetFirst()), 0), End: min(traffic.Epoch(span.GetEnd()), traffic.EpochAt(latestClock)+1), LostPackets: min(span.GetLostPackets(), maxAmendedPackets),
+		})
 	}
 	if err := s.config.Roster.AmendEpochs(ctx, edge.ID, traffic.EpochSpans{}.Add(spans...)); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

@@ -72,9 +72,16 @@ func (a *admission) checkSpace(epoch traffic.Epoch, summaryCount, byteCount int)
 	meanBytes := pressure.offered.byteCount.Add(uint64(byteCount)) / max(pressure.offered.summaryCount.Add(uint64(summaryCount)), 1)
 	err := a.config.Store.State().CheckSpace(pressure.DiskSpace, epoch, int(a.config.FindRetention()/traffic.EpochDuration), meanBytes)
 	if err != nil {
+		a.deferredAt.Store(new(time.Now()))
 		a.deferralLog.Do(func() {
 			a.config.Logger.Warn("deferring summaries, which their edges spool for a day", "epoch", epoch, "cause", err)
 		})
 	}
 	return err
+}
+
+// IsDeferring reports whether the server has deferred a summary within the last deferralLogInterval.
+func (s *Server) IsDeferring() bool {
+	deferredAt := s.admission.deferredAt.Load()
+	return deferredAt != nil && time.Since(*deferredAt) < deferralLogInterval
 }

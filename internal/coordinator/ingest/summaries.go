@@ -26,6 +26,8 @@ type admission struct {
 	// pressure is nil while the disks have ample space.
 	pressure    atomic.Pointer[diskPressure]
 	deferralLog rate.Sometimes
+	// deferredAt is the last time at which a summary was deferred, or nil.
+	deferredAt atomic.Pointer[time.Time]
 	// refusalMutex protects refusals, which answer the deferred summaries.
 	refusalMutex sync.Mutex
 	refusals     []func()

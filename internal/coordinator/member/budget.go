@@ -143,7 +143,7 @@ func (m *Member) listSpaces() ([]*peerpb.HistorySpace, storedBytes) {
 }
 
 // combineSpaces returns the budget of members with spaces, on machines of coordinatorCount coordinators.
-// New data is coarsened for the smallest budget. Stored data is deleted only beyond the limit or the room of a majority,
+// New data is coarsened for the budget of a majority, or for a smaller one whose member's disk could not hold that. Stored data is deleted only beyond the limit or the room of a majority,
 // since a shard needs no more, so one wrong setting or full disk deletes nothing. Billing data ignores the room.
 // Tables and rows each may fill what the other leaves of its share, so nothing is deleted while their sum is within the limit.
 func combineSpaces(spaces []*peerpb.HistorySpace, stored storedBytes, coordinatorCount int) HistoryBudget {
@@ -151,17 +151,24 @@ func combineSpaces(spaces []*peerpb.HistorySpace, stored storedBytes, coordinato
 	for _, space := range spaces {
 		budgets, limits, rooms = append(budgets, space.GetBudgetBytes()), append(limits, space.GetLimitBytes()), append(rooms, space.GetRoomBytes())
 	}
+	slices.Sort(budgets)
 	slices.Sort(limits)
+	// minBudget and minLimit are the least of any member, whose setting counts only as far as its disk needs.
+	minBudget, minLimit := budgets[len(spaces)/2], limits[len(spaces)/2]
+	for _, space := range spaces {
+		diskBytes := int64(defaultHistoryShare * float64(space.GetRoomBytes()))
+		minBudget, minLimit = min(minBudget, max(space.GetBudgetBytes(), diskBytes)), min(minLimit, max(space.GetLimitBytes(), diskBytes))
+	}
 	slices.Sort(rooms)
 	rowLimit, room := int64(maxRowBytes/float64(coordinatorCount)), rooms[(len(spaces)-1)/2]
 	computeRowShare := func(byteCount int64) int64 { return min(int64(rowShare*float64(byteCount)), rowLimit) }
 	computeRowLimit := func(limit int64) int64 { return max(computeRowShare(limit), limit-stored.tables) }
-	target, usual := min(slices.Min(budgets), room), limits[len(spaces)/2]
+	target, usual := min(minBudget, room), limits[len(spaces)/2]
 	limit := min(usual, room)
 	return HistoryBudget{
 		TargetBytes:  target - computeRowShare(target),
 		TableBytes:   limit - min(stored.rows, computeRowShare(limit)),
 		BillingBytes: usual - min(stored.rows, computeRowShare(usual)),
-		RowBytes:     computeRowLimit(limit), RowTargetBytes: min(computeRowLimit(min(limits[0], room)), rowLimit),
+		RowBytes:     computeRowLimit(limit), RowTargetBytes: min(computeRowLimit(min(minLimit, room)), rowLimit),
 	}
 }

@@ -15,7 +15,7 @@ func (u *Uplink) AmendEpochs(ctx context.Context, spans traffic.EpochSpans) (isS
 	}
 	request := &ingestpb.AmendEpochsRequest{}
 	for _, span := range spans {
-		request.Spans = append(request.Spans, &ingestpb.EpochSpan{First: int64(span.First), End: int64(span.End)})
+		request.Spans = append(request.Spans, &ingestpb.EpochSpan{First: int64(span.First), End: int64(span.End), LostPackets: span.LostPackets})
 	}
 	_, err := client.AmendEpochs(u.addCredential(ctx), request)
 	return true, err

@@ -117,7 +117,7 @@ func appendTotals(entries []summary.Entry, h *summary.Header) ([]summary.Entry, 
 // SumTotals returns the counted traffic in entries, which are of a totals table.
 func SumTotals(entries []summary.Entry) (sum summary.Counts) {
 	for index := range entries {
-		if value := entries[index].Key.Value; value <= unobservedMarker || value&collidingBit != 0 {
+		if _, value := splitRecordTag(entries[index].Key.Value); value <= unobservedMarker || value&collidingBit != 0 {
 			sum.Accumulate(&entries[index].Counts)
 		}
 	}
@@ -161,7 +161,7 @@ func ListTotalKeys(edges []traffic.Edge) (ranges []traffic.KeyRange) {
 
 // edgeTotals is the entries of one edge in the totals table.
 type edgeTotals struct {
-	// counts has the interfaces, and then any unobserved total.
+	// counts has the interfaces and any unobserved total, once for each RecordTag.
 	counts          []summary.Entry
 	scopes          Scopes
 	unobservedCount int
@@ -171,13 +171,15 @@ type edgeTotals struct {
 func (t *edgeTotals) readTotals(table *Table, id traffic.EdgeID) {
 	*t = edgeTotals{counts: t.counts[:0]}
 	for entry := range table.Entries.SelectRange(traffic.KeyRange{First: traffic.Key{Group: uint32(id)}, Last: traffic.Key{Group: uint32(id), Value: math.MaxUint64}}) {
-		switch entry.Key.Value {
+		switch _, entry.Key.Value = splitRecordTag(entry.Key.Value); entry.Key.Value {
+		case taggedCountMarker:
 		case unobservedCountMarker:
-			t.unobservedCount = int(entry.Packets.Value)
+			t.unobservedCount += int(entry.Packets.Value)
 		case lossMarker:
-			t.scopes.Packets.Loss, t.scopes.Bytes.Loss = entry.Packets, entry.Bytes
+			t.scopes.Packets.Loss, t.scopes.Bytes.Loss = t.scopes.Packets.Loss.Add(entry.Packets), t.scopes.Bytes.Loss.Add(entry.Bytes)
 		case excessMarker:
-			t.scopes.Packets.Excess, t.scopes.Bytes.Excess = entry.Packets.Value, entry.Bytes.Value
+			t.scopes.Packets.Excess += entry.Packets.Value
+			t.scopes.Bytes.Excess += entry.Bytes.Value
 		case estimatedPacketsMarker:
 			t.scopes.Packets.Weight, t.scopes.Packets.IsTotalInexact = table.Scopes.Packets.Weight, true
 		case estimatedBytesMarker:

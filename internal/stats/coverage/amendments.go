@@ -8,7 +8,8 @@ import (
 )
 
 // appendAmendedGaps returns degraded with each edge of shards that has amended an epoch of f. shards have their Counted.
-func (f *Facts) appendAmendedGaps(degraded []Gap, shards []Shard, isRange bool) []Gap {
+// lost is the traffic that those epochs are known to lack, and that no summary of f has as its counted loss.
+func (f *Facts) appendAmendedGaps(degraded []Gap, shards []Shard, isRange bool) (_ []Gap, lost Volume) {
 	sources := []traffic.EdgeSpans{f.Catalog.Amendments}
 	for _, shard := range f.Shards {
 		if shard.Confirmation != nil && len(shard.Confirmation.Amendments) > 0 {
@@ -31,7 +32,15 @@ func (f *Facts) appendAmendedGaps(degraded []Gap, shards []Shard, isRange bool) 
 		}
 		edges := shards[shardIndex].Expected.Edges
 		edgeIndex, _ := slices.BinarySearchFunc(edges, id, func(edge traffic.Edge, id traffic.EdgeID) int { return cmp.Compare(edge.ID, id) })
-		gap := Gap{Edge: edges[edgeIndex].Name, Reason: traffic.ReasonLateEvidence}
+		gap := Gap{Edge: edges[edgeIndex].Name, Reason: traffic.ReasonLateEvidence, IsLossEstimated: true}
+		own := &shards[shardIndex].Counted.Traffic
+		for _, span := range spans.Clip(period) {
+			gap.IsLossEstimated = gap.IsLossEstimated && span.LostPackets > 0
+			// The epoch that follows a span has revealed its loss, and counts that.
+			if packets := float64(span.LostPackets); span.End == period.End {
+				lost = lost.add(Volume{packets, packets * max(own[BytesIndex].Covered, 1) / max(own[PacketsIndex].Covered, 1)})
+			}
+		}
 		if isRange {
 			gap.EpochCount = epochCount
 		}
@@ -45,7 +54,7 @@ func (f *Facts) appendAmendedGaps(degraded []Gap, shards []Shard, isRange bool) 
 		degraded[index] = degraded[index].add(gap)
 		degraded[index].EpochCount = epochCount
 	}
-	return degraded
+	return degraded, lost
 }
 
 // listAmendedIDs returns the edges of shards that are in one of sources, in ascending order.

@@ -61,7 +61,15 @@ func (c *Coverage) LacksShard() bool {
 
 // HasConflict reports whether a second host has used the identity of a counted edge. No bound has its traffic if it has stated no counts.
 func (c *Coverage) HasConflict() bool {
-	return slices.ContainsFunc(c.Degraded, func(gap Gap) bool { return gap.hasReason(traffic.ReasonIdentityConflict) })
+	return slices.ContainsFunc(c.Degraded, func(gap Gap) bool { return gap.HasReason(traffic.ReasonIdentityConflict) })
+}
+
+// HasLossOutsideBounds reports whether a counted edge may lack traffic that only the share allows for: that of a second host
+// which has stated no counts, or of late evidence.
+func (c *Coverage) HasLossOutsideBounds() bool {
+	return slices.ContainsFunc(c.Degraded, func(gap Gap) bool {
+		return gap.HasReason(traffic.ReasonIdentityConflict) || gap.HasReason(traffic.ReasonLateEvidence)
+	})
 }
 
 // isShardReason reports whether reason is one that all edges of a shard get if its query fails.
@@ -149,7 +157,11 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 			coveredTraffic = c.EstimatedTotal
 		}
 	}
-	c.Degraded = facts.appendAmendedGaps(c.Degraded, shards, options.IsRange)
+	var amended Volume
+	c.Degraded, amended = facts.appendAmendedGaps(c.Degraded, shards, options.IsRange)
+	c.EstimatedTotal += amended[measure]
+	// An abridged list may lack the one gap with an unknown loss.
+	c.IsLoadUnknown = c.IsLoadUnknown || slices.ContainsFunc(c.Degraded, Gap.hasUnknownLoss)
 	if options.AbridgesGaps {
 		c.Missing, c.UnlistedMissing = abridgeGaps(c.Missing, c.UnlistedMissing)
 		c.Degraded, c.UnlistedDegraded = abridgeGaps(c.Degraded, c.UnlistedDegraded)
@@ -160,7 +172,7 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 		c.Covered = facts.listNames(joined.covered)
 	}
 	c.IsShardLoadUnknown = unknownLoadCount > 0
-	c.IsLoadUnknown = c.IsLoadUnknown || c.IsShardLoadUnknown || slices.ContainsFunc(c.Degraded, Gap.hasUnknownLoss)
+	c.IsLoadUnknown = c.IsLoadUnknown || c.IsShardLoadUnknown
 	c.EdgeEpochShare, c.EstimatedTrafficShare = 1, 1
 	if expectedCount := float64(c.ExpectedEdgeEpochCount); expectedCount > 0 {
 		c.EdgeEpochShare = float64(c.CoveredEdgeEpochCount) / expectedCount

@@ -87,11 +87,12 @@ func (g Gap) LimitEpochs(epochCount int) Gap {
 	return g.fitReasons(g.Reasons.parse())
 }
 
-func (g Gap) hasReason(reason traffic.Reason) bool {
+// HasReason reports whether reason is one of those of g.
+func (g Gap) HasReason(reason traffic.Reason) bool {
 	return g.Reason == reason || strings.Contains(string(g.Reasons), string(reason))
 }
 
-func (g Gap) hasMismatch() bool { return g.hasReason(traffic.ReasonConfigurationMismatch) }
+func (g Gap) hasMismatch() bool { return g.HasReason(traffic.ReasonConfigurationMismatch) }
 
 // hasUnknownLoss reports whether g, the gap of a degraded edge, has a reason whose traffic is not in Tally.LostVolume.
 func (g Gap) hasUnknownLoss() bool {
@@ -122,4 +123,43 @@ func removeMismatches(gaps []Gap) []Gap {
 		kept = append(kept, gap)
 	}
 	return kept
+}
+
+// ReplaceReason gives the epochs that are missing from c with the reason vague those of the edge's gap in source, as far as that has any.
+// source is of a range within that of c, and lacks an edge only in epochs in which c has vague for it.
+func (c *Counted) ReplaceReason(vague traffic.Reason, source *Counted) {
+	// Without IDs, c is of one epoch, in which each edge has its own name.
+	type edgeKey struct {
+		name string
+		id   traffic.EdgeID
+	}
+	findKey := func(counted *Counted, index int) edgeKey {
+		if len(c.MissingIDs) == 0 {
+			return edgeKey{name: counted.Missing[index].Edge}
+		}
+		return edgeKey{id: counted.MissingIDs[index]}
+	}
+	sourceGaps := make(map[edgeKey]Gap, len(source.Missing))
+	for index, gap := range source.Missing {
+		sourceGaps[findKey(source, index)] = gap
+	}
+	c.Missing = slices.Clone(c.Missing)
+	for index, gap := range c.Missing {
+		known, exists := sourceGaps[findKey(c, index)]
+		if !exists || !gap.HasReason(vague) {
+			continue
+		}
+		isEpoch := gap.EpochCount == 0
+		gap.EpochCount = max(gap.EpochCount, 1)
+		counts, knownCounts := gap.CountReasons(), known.CountReasons()
+		delete(knownCounts, traffic.ReasonNotRecorded) // That states nothing about the edge.
+		for _, reason := range slices.Sorted(maps.Keys(knownCounts)) {
+			movedCount := min(knownCounts[reason], counts[vague])
+			counts[vague] -= movedCount
+			counts[reason] += movedCount
+		}
+		if c.Missing[index] = gap.fitReasons(counts); isEpoch {
+			c.Missing[index].EpochCount = 0
+		}
+	}
 }

@@ -27,7 +27,7 @@ type Gap struct {
 	EpochCount int `json:"epoch_count,omitempty"`
 	// Reasons divides EpochCount if the gap has several reasons. Only traffic.ReasonLateEvidence can share epochs with another.
 	Reasons ReasonCounts `json:"reasons,omitempty"`
-	// IsLossEstimated is set if the gap has a conflict, and the share of traffic allows for all its epochs. Release 069217c1 omits it.
+	// IsLossEstimated is set if the gap has a conflict or late evidence, and the share of traffic allows for all its epochs. Release 069217c1 omits it.
 	IsLossEstimated bool `json:"-"`
 	// UnreportedPackets estimates the traffic of a second host that has stated no counts. It lowers the share, and is in no bound.
 	UnreportedPackets uint64 `json:"-"`

@@ -10,7 +10,7 @@ import (
 // and added. An answer lists it as missing, since no upper bound holds. See journal/silent-streams.md.
 
 // IsUnbounded reports whether g has an epoch with traffic.ReasonUnboundedLoss, whose counts the answer includes.
-func (g Gap) IsUnbounded() bool { return g.hasReason(traffic.ReasonUnboundedLoss) }
+func (g Gap) IsUnbounded() bool { return g.HasReason(traffic.ReasonUnboundedLoss) }
 
 // listUnboundedAsMissing returns c with the epochs of an unbounded loss in Missing. Their edge-epochs stay counted. It does not modify c.
 func (c *Counted) listUnboundedAsMissing(expected Expected) *Counted {

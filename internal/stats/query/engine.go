@@ -187,14 +187,14 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	if answer.Coverage, err = coverage.Decide(facts, options); err != nil {
 		return nil, err
 	}
-	isUpperUnknown := request.IsRestricted && e.hideReassigned(p, ranking.Rows)
+	isUpperUnknown := request.IsRestricted && e.restrictBounds(p, ranking.Rows)
 	answer.Coverage.IsLoadUnknown = answer.Coverage.IsLoadUnknown || isUpperUnknown // A percentile then takes the step as a gap.
 	answer.Partial = answer.Coverage.IsPartial()
 	targets := e.findTargets(p, p.Scope, listReplies(parts))
 	answer.Target = targets.scope
 	answer.Results = e.buildResults(p, ranking.Ranking, targets)
 	if request.IncludesRows {
-		answer.Rows = p.narrowRows(ranking.Rows, answer.Results)
+		answer.Rows = p.narrowRows(ranking.Rows, answer.Results, request.IsRestricted)
 	}
 	e.refineResults(ctx, p, parts, ranking.Ranking, targets, answer)
 	for index := range answer.Results {

@@ -54,11 +54,12 @@ func (e *Engine) newScopeNarrower(request Request) ScopeNarrower {
 	})
 }
 
-// hideReassigned makes p leave out of its bounds the traffic that edges have counted under an earlier customer map, which is mostly
-// that of other customers. It reports whether the upper bound of one of rows needs that traffic.
-func (e *Engine) hideReassigned(p *plan, rows []aggregate.Row) bool {
+// restrictBounds makes p leave other customers' traffic out of its bounds: that which edges have counted under an earlier
+// customer map, and the total that would limit an upper bound. It reports whether the upper bound of one of rows needs that traffic.
+func (e *Engine) restrictBounds(p *plan, rows []aggregate.Row) bool {
 	narrowScope := p.narrowScope
 	p.narrowScope = func(scope interval.Scope, key string) interval.Scope {
+		scope.IsTotalInexact = true
 		return narrowScope(scope, key).ExcludeReassigned()
 	}
 	return slices.ContainsFunc(rows, func(row aggregate.Row) bool {
@@ -81,8 +82,8 @@ func (r *Request) ListCountedCustomers(customers *customer.Map) (ids []uint32) {
 }
 
 // narrowRows returns rows with the scopes of results, which are in the same order.
-func (p *plan) narrowRows(rows []aggregate.Row, results []Result) []aggregate.Row {
-	if !slices.ContainsFunc(rows, func(row aggregate.Row) bool { return canNarrow(row.Scope) }) {
+func (p *plan) narrowRows(rows []aggregate.Row, results []Result, isRestricted bool) []aggregate.Row {
+	if !isRestricted && !slices.ContainsFunc(rows, func(row aggregate.Row) bool { return canNarrow(row.Scope) }) {
 		return rows
 	}
 	narrowed := slices.Clone(rows)

@@ -203,7 +203,7 @@ func EncodeShardReply(r *ShardReply) *querypb.ShardReply {
 	}
 	for id, spans := range r.Amendments {
 		for _, span := range spans {
-			wire.Amendments = append(wire.Amendments, &querypb.AmendedSpan{Edge: uint32(id), FirstEpoch: int64(span.First), EndEpoch: int64(span.End)})
+			wire.Amendments = append(wire.Amendments, &querypb.AmendedSpan{Edge: uint32(id), FirstEpoch: int64(span.First), EndEpoch: int64(span.End), LostPackets: span.LostPackets})
 		}
 	}
 	for region, reply := range r.Regions {
@@ -287,7 +287,7 @@ func decodeAmendments(spans []*querypb.AmendedSpan) traffic.EdgeSpans {
 	amendments := traffic.EdgeSpans{}
 	for _, span := range spans {
 		id := traffic.EdgeID(span.GetEdge())
-		amendments[id] = append(amendments[id], traffic.EpochSpan{First: traffic.Epoch(span.GetFirstEpoch()), End: traffic.Epoch(span.GetEndEpoch())})
+		amendments[id] = append(amendments[id], traffic.EpochSpan{First: traffic.Epoch(span.GetFirstEpoch()), End: traffic.Epoch(span.GetEndEpoch()), LostPackets: span.GetLostPackets()})
 	}
 	return amendments
 }

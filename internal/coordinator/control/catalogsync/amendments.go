@@ -23,6 +23,9 @@ func (s *Syncer) AmendEpochs(ctx context.Context, id traffic.EdgeID, spans traff
 	if state.FeatureVersion < catalog.FourthFeatureVersion {
 		return fmt.Errorf("an amendment needs feature version %d, and shard %d has %d; upgrade every coordinator", catalog.FourthFeatureVersion, s.shard, state.FeatureVersion)
 	}
+	if state.FeatureVersion < catalog.FifthFeatureVersion {
+		spans = spans.ClearLosses()
+	}
 	if spans = state.ListNewSpans(id, spans); len(spans) == 0 {
 		return nil
 	}
@@ -50,7 +53,7 @@ func (s *Syncer) forwardAmendments(ctx context.Context) error {
 		}
 		request := &peerpb.Amendment{Edge: uint32(id)}
 		for _, span := range spans {
-			request.Spans = append(request.Spans, &peerpb.Amendment_Span{First: int64(span.First), End: int64(span.End)})
+			request.Spans = append(request.Spans, &peerpb.Amendment_Span{First: int64(span.First), End: int64(span.End), LostPackets: span.LostPackets})
 		}
 		receivers := map[int]bool{catalog.FirstShard: true}
 		for _, record := range state.Catalog.ListRecordsUntil(id, spans[len(spans)-1].End-1) {
@@ -86,7 +89,7 @@ func (s *Syncer) forwardAmendments(ctx context.Context) error {
 func (s *Syncer) CommitAmendment(ctx context.Context, request *peerpb.Amendment) (*emptypb.Empty, error) {
 	var spans []traffic.EpochSpan
 	for _, span := range request.GetSpans() {
-		spans = append(spans, traffic.EpochSpan{First: traffic.Epoch(span.GetFirst()), End: traffic.Epoch(span.GetEnd())})
+		spans = append(spans, traffic.EpochSpan{First: traffic.Epoch(span.GetFirst()), End: traffic.Epoch(span.GetEnd()), LostPackets: span.GetLostPackets()})
 	}
 	if s.shard != catalog.FirstShard {
 		return &emptypb.Empty{}, s.AmendEpochs(ctx, traffic.EdgeID(request.GetEdge()), traffic.EpochSpans{}.Add(spans...))

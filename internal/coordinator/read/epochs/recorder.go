@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/ingest/backfill"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
@@ -120,7 +121,13 @@ func (r *Recorder) readProgress(ctx context.Context, isReconnecting bool) (progr
 	progress.EdgeCount = r.progress.countEdges(state, progress.Last)
 	progress.Backfills, progress.Now = r.selectBackfills(state, spans), time.Now()
 	progress.IsReconnecting = isReconnecting
-	progress.ReportRetention = r.limits.FindRetention().Reports
+	retention := r.limits.FindRetention()
+	progress.ReportRetention, progress.SummaryEpochCount = retention.Reports, traffic.Epoch(retention.Summaries/traffic.EpochDuration)
+	if state.FeatureVersion >= catalog.FifthFeatureVersion {
+		progress.ListRecordTags = func(epoch traffic.Epoch) map[traffic.EdgeID]aggregate.RecordTag {
+			return listRecordTags(state.Catalog, r.shard, epoch)
+		}
+	}
 	// A newer cutoff than that of state would record an epoch without its summaries.
 	progress.LoadEpoch = func(ctx context.Context, epoch traffic.Epoch, isLate bool) (history.Source, error) {
 		return r.loadEpoch(ctx, state, epoch, isLate)

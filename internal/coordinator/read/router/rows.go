@@ -12,6 +12,8 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/history"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/rowstore"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
+	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/samplerow"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -171,6 +173,29 @@ func (r *Router) queryOwnRows(ctx context.Context, state *store.State, request *
 	if err == nil {
 		// An outage can have begun long before the range, so that no rows near it have the edge's load.
 		r.epochs.ApplyRecordedLoads(&reply.Coverage, epochs, request.Direction)
+		r.explainAbsentRows(ctx, state, epochs, request.Direction, &reply.Coverage)
 	}
 	return reply, err
+}
+
+// explainAbsentRows gives the edges of counted that lack rows in whole the reasons for which history lacks them. It
+// omits the epochs at both ends that history stores only within a longer period. After an error, the reasons stay.
+func (r *Router) explainAbsentRows(ctx context.Context, state *store.State, whole history.Range, direction traffic.Direction, counted *coverage.Counted) {
+	if !slices.ContainsFunc(counted.Missing, func(gap coverage.Gap) bool { return gap.HasReason(pull.ReasonNotRetained) }) {
+		return
+	}
+	reader := totalsReader{r, state, direction, []traffic.Edge{{}}} // No edge has the ID 0, so only the coverage is read.
+	for _, length := range cutEpochCounts {
+		part := history.Range{First: (whole.First + length - 1) / length * length, Last: (whole.Last+1)/length*length - 1}
+		if part.EpochCount() < 1 {
+			return
+		}
+		period, _, err := reader.readTotals(ctx, part)
+		if err == nil {
+			counted.ReplaceReason(pull.ReasonNotRetained, &period.View.Coverage)
+		}
+		if !errors.Is(err, history.ErrExpired) {
+			return
+		}
+	}
 }

@@ -66,6 +66,7 @@ func (r *Router) newReport(state *store.State) *peerpb.Report {
 		ConnectedEdgeCount: int64(r.ingest.ConnectedEdgeCount()),
 		ActiveEdgeCount:    int64(r.ingest.CountActiveEdges()),
 		RelayedEdgeCounts:  r.ingest.CountRelayedEdges(),
+		IsDeferring:        r.ingest.IsDeferring(),
 		BacklogCount:       int64(r.ingest.BacklogCount()),
 		CatalogVersion:     state.Catalog.Version(),
 		UnixNanoseconds:    r.clock.ReadLocalClock().UnixNano(),
@@ -256,6 +257,7 @@ func (r *Router) describeShardStatus(current *catalog.Catalog, described catalog
 	status.CatalogVersion = reports[status.Leader].GetCatalogVersion()
 	status.CatalogError = reports[status.Leader].GetCatalogError()
 	status.History = r.describeHistory(reports[status.Leader].GetHistoryUsage())
+	status.IsDeferring = reports[status.Leader].GetIsDeferring()
 	status.BacklogCount = int(reports[status.Leader].GetBacklogCount())
 	return status
 }

@@ -118,7 +118,7 @@ func (u *update) newUsage() *historypb.Usage {
 
 // listPeriodCounts returns the periods that each level has after maxEpochCount epochs.
 func (p *Progress) listPeriodCounts(maxEpochCount traffic.Epoch) (counts [levelCount]float64) {
-	return listPeriodCounts(max(p.Last-p.Cutoff, 0), p.findReportRetention(), maxEpochCount)
+	return listPeriodCounts(min(max(p.Last-p.Cutoff, 0), cmp.Or(p.SummaryEpochCount, math.MaxInt32)), p.findReportRetention(), maxEpochCount)
 }
 
 func (p *Progress) findReportRetention() time.Duration {

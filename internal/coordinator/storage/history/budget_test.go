@@ -361,3 +361,13 @@ func BenchmarkBacklogOfADay(b *testing.B) {
 		})
 	}
 }
+
+func TestLaggingCutoffProjectsOnlyTheRetainedEpochs(t *testing.T) {
+	const summaryEpochCount = 90
+	current := Progress{Range: Range{0, 2 * traffic.EpochsPerDay}, Cutoff: 2*traffic.EpochsPerDay - summaryEpochCount, SummaryEpochCount: summaryEpochCount}
+	stopped := current
+	stopped.Cutoff = 0
+	if actual, expected := stopped.listPeriodCounts(math.MaxInt32), current.listPeriodCounts(math.MaxInt32); actual != expected {
+		t.Errorf("after a stop of two days, the levels have %v periods, expected %v", actual, expected)
+	}
+}

@@ -68,6 +68,8 @@ func (g rangeGap) addTo(tally *coverage.Tally, direction traffic.Direction, scop
 type amendment struct {
 	// entered has the epochs that edges have entered, and with a negative count those that they have left.
 	entered []aggregate.Membership
+	// movedIn has the new records of the edges that have entered a region from another.
+	movedIn []aggregate.Membership
 	// redirected has the new records of the edges that have gained or lost traffic in the requested direction.
 	redirected []aggregate.Membership
 	// current is the period's roster now.
@@ -81,7 +83,11 @@ func (a amendment) applyTo(tally *coverage.Tally, direction traffic.Direction, s
 	isOutside := func(late aggregate.Membership) bool { return scope.Region != "" && late.Region != scope.Region }
 	recorded := tally.Covered.Clone()
 	expected := a.current.Expect(scope)
-	for _, late := range slices.DeleteFunc(slices.Clone(a.entered), isOutside) {
+	entered := slices.Clone(a.entered)
+	if scope.Region != "" {
+		entered = append(entered, a.movedIn...)
+	}
+	for _, late := range slices.DeleteFunc(entered, isOutside) {
 		isRecorded := isEpoch && recorded.Contains(uint32(late.ID)) && expected.IDs.Contains(uint32(late.ID))
 		if !isRecorded && !late.HasTraffic(direction) {
 			tally.ExemptCount += late.EpochCount

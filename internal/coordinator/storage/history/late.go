@@ -147,6 +147,7 @@ func (u *update) buildLateTable(ctx context.Context, builder *epochBuilder, id t
 			t.lateEpochCounts[uint32(edge.ID)] = 1
 		}
 	}
+	u.tagTotals(t, id, entry.Epoch, source)
 	return t, nil
 }
 

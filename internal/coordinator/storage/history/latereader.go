@@ -11,7 +11,7 @@ import (
 type latePeriod struct {
 	period
 	own period
-	// movedRegions have gained or lost an edge in its epochs since they were built.
+	// movedRegions have lost an edge in its epochs since they were built.
 	movedRegions []string
 }
 
@@ -33,6 +33,7 @@ func (r *Reader) addLatePeriod(s *Snapshot, p, own period) error {
 		amended, movedRegions := r.findAmendment(s.request.Direction, p, marker)
 		s.latePeriods = append(s.latePeriods, latePeriod{p.late(), own, movedRegions})
 		s.amendments[p.late()] = amended
+		s.checkRecordTags(marker, movedRegions)
 		if reassigned, exists := s.reassignedPeriods[own]; exists {
 			s.reassignedPeriods[p.late()] = reassigned
 		}

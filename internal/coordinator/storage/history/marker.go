@@ -102,7 +102,7 @@ func appendRuns(runs, later []*historypb.EpochRun) []*historypb.EpochRun {
 	for _, run := range later {
 		if last := len(runs) - 1; last >= 0 && runs[last].GetLastEpoch()+1 == run.GetFirstEpoch() &&
 			runs[last].GetCustomerMapDigest() == run.GetCustomerMapDigest() && runs[last].GetAmendmentVersion() == run.GetAmendmentVersion() &&
-			runs[last].GetHasEgress() == run.GetHasEgress() {
+			runs[last].GetHasEgress() == run.GetHasEgress() && runs[last].GetHasRecordTags() == run.GetHasRecordTags() {
 			runs[last].LastEpoch = run.GetLastEpoch()
 		} else {
 			runs = append(runs, run)

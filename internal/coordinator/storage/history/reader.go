@@ -251,6 +251,7 @@ func (r *Reader) shouldReread(s *Snapshot, p period, marker *historypb.Marker) b
 // addLateEdges adds to s the amendments of p's roster that its record lacks. held is the epochs of s that p has.
 func (r *Reader) addLateEdges(s *Snapshot, p period, held Range, marker *historypb.Marker) {
 	amended, movedRegions := r.findAmendment(s.request.Direction, p, marker)
+	s.checkRecordTags(marker, movedRegions)
 	// Clocks that are ahead can record an epoch before it begins. No later change of its roster then counts as late.
 	isEmptyEpoch := p.level == epochLevel && marker.GetRevision() == 0
 	if len(amended.entered)+len(amended.redirected)+len(movedRegions) == 0 && !isEmptyEpoch {
@@ -264,7 +265,7 @@ func (r *Reader) addLateEdges(s *Snapshot, p period, held Range, marker *history
 }
 
 // findAmendment returns the changes that p's tables of direction lack, without the current roster,
-// and the regions that an edge has moved out of or into.
+// and the regions whose tables are invalid: an edge has moved out, or has moved in with other directions.
 func (r *Reader) findAmendment(direction traffic.Direction, p period, marker *historypb.Marker) (amended amendment, movedRegions []string) {
 	if direction == traffic.Egress {
 		// The other runs are gaps, under the current roster.
@@ -286,9 +287,15 @@ func classifyLateEdges(late []aggregate.Membership, direction traffic.Direction)
 		}
 		late = late[1:]
 		if former.Region != late[0].Region {
-			movedRegions = append(movedRegions, former.Region, late[0].Region)
+			movedRegions = append(movedRegions, former.Region)
 		}
-		if former.HasTraffic(direction) != late[0].HasTraffic(direction) {
+		switch isRedirected := former.HasTraffic(direction) != late[0].HasTraffic(direction); {
+		case former.Region != late[0].Region && !isRedirected:
+			amended.movedIn = append(amended.movedIn, late[0])
+		case former.Region != late[0].Region:
+			movedRegions = append(movedRegions, late[0].Region)
+			fallthrough
+		case isRedirected:
 			amended.redirected = append(amended.redirected, late[0])
 		}
 	}

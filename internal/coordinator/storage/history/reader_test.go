@@ -170,8 +170,8 @@ func TestLateMoveLeavesOutOnlyItsMinuteOfAnHour(t *testing.T) {
 			return nil
 		}
 		return []aggregate.Membership{
-			{Edge: traffic.Edge{ID: 2, Name: "b", Region: "north"}, EpochCount: 1, IsReplaced: true},
-			{Edge: traffic.Edge{ID: 2, Name: "b", Region: "west"}, EpochCount: 1},
+			{Edge: traffic.Edge{ID: 2, Name: "b", Region: "west"}, EpochCount: 1, IsReplaced: true},
+			{Edge: traffic.Edge{ID: 2, Name: "b", Region: "north"}, EpochCount: 1},
 		}
 	}
 	if missing := f.requireAnswer(Range{firstHour, firstHour + 359}, query.Request{Region: "west"}).Coverage.Missing; len(missing) != 1 || missing[0].EpochCount != 6 {
@@ -179,7 +179,7 @@ func TestLateMoveLeavesOutOnlyItsMinuteOfAnHour(t *testing.T) {
 	}
 }
 
-func TestLateMoveLeavesOutBothRegionsAndNotTheFleet(t *testing.T) {
+func TestKnownBugLateMoveLeavesOutTheFormerRegion(t *testing.T) {
 	f := newFixture(t)
 	f.advance(4)
 	// The records have edge b in the west.
@@ -195,6 +195,23 @@ func TestLateMoveLeavesOutBothRegionsAndNotTheFleet(t *testing.T) {
 	}
 	if answer := f.requireAnswer(f.progress.Range, query.Request{Region: "east"}); answer.Partial {
 		t.Errorf("the east has %+v, expected a complete answer", answer)
+	}
+}
+
+func TestLateMoveKeepsTheOtherEdgesOfTheNewRegion(t *testing.T) {
+	f := newFixture(t)
+	f.advance(4)
+	recorded := f.requireAnswer(f.progress.Range, query.Request{Region: "east"})
+	edges := slices.Clone(testRoster.ListEdges(aggregate.Scope{}))
+	former := edges[1]
+	edges[1].Region = "east"
+	f.queriedRoster = aggregate.NewRoster(edges)
+	f.progress.ListLateEdges = func(epochs Range, _ uint64) []aggregate.Membership {
+		return []aggregate.Membership{{Edge: former, EpochCount: epochs.EpochCount(), IsReplaced: true}, {Edge: edges[1], EpochCount: epochs.EpochCount()}}
+	}
+	answer := f.requireAnswer(f.progress.Range, query.Request{Region: "east"})
+	if expected := []query.Gap{{Edge: "b", Reason: traffic.ReasonNotRecorded, EpochCount: 4}}; recorded.Total == 0 || answer.Total != recorded.Total || !slices.Equal(answer.Coverage.Missing, expected) {
+		t.Errorf("the east has %g packets and lacks %+v, expected %g and %+v", answer.Total, answer.Coverage.Missing, recorded.Total, expected)
 	}
 }
 

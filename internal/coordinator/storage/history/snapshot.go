@@ -60,11 +60,12 @@ type Snapshot struct {
 	amendments map[period]amendment
 	// reassignedPeriods has those of periods and latePeriods that may have been recorded under an earlier customer map.
 	reassignedPeriods map[period]reassignedPeriod
-	// outdatedTables lists the regions' tables that were recorded before an edge moved in or out.
+	// outdatedTables lists the regions' tables that were recorded before an edge moved out.
 	// One edge cannot be subtracted from a table, so each is a gap. The fleet's tables stay valid.
-	outdatedTables map[regionPeriod]rangeGap
-	revision       uint64
-	isRounded      atomic.Bool
+	outdatedTables  map[regionPeriod]rangeGap
+	lacksRecordTags bool
+	revision        uint64
+	isRounded       atomic.Bool
 }
 
 type regionPeriod struct {

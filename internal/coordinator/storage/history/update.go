@@ -155,7 +155,8 @@ func (u *update) describeEpoch(epoch traffic.Epoch, source Source) *historypb.Ma
 			FirstEpoch: int64(epoch), LastEpoch: int64(epoch),
 			CustomerMapDigest: source.Schema().CustomerMapDigest, AmendmentVersion: u.AmendmentVersion,
 			// An epoch without any summary needs egress tables too, or its edges would read as not counting egress.
-			HasEgress: source.Directions() != traffic.IngressOnly,
+			HasEgress:     source.Directions() != traffic.IngressOnly,
+			HasRecordTags: u.ListRecordTags != nil,
 		}},
 	}, listRecordedDimensions(source.Schema(), u.Policy != nil))
 }
@@ -182,7 +183,11 @@ func (u *update) writeEpoch(ctx context.Context, p period, marker *historypb.Mar
 		if isUnchanged[id.Region] {
 			return nil, nil
 		}
-		return u.buildTable(&u.rounded, builder, id)
+		t, err := u.buildTable(&u.rounded, builder, id)
+		if err == nil {
+			u.tagTotals(t, id, p.first, source)
+		}
+		return t, err
 	})
 	if err == nil && source.Revision() > 0 && len(isUnchanged) == 0 {
 		u.writer.hasManyCustomers.Store(slices.Max(builder.customerCounts[:]) > maxWholeEntryCount)

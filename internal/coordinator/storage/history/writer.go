@@ -72,6 +72,10 @@ type Progress struct {
 	ReportRetention time.Duration
 	// Policy is nil while a member of the shard could not read what it adds: the archive, idle regions, short entries and evicted periods.
 	Policy *Policy
+	// ListRecordTags returns the edges that have a FindRecordTag other than 0 in an epoch. It is nil while a member could not read those.
+	ListRecordTags func(traffic.Epoch) map[traffic.EdgeID]aggregate.RecordTag
+	// SummaryEpochCount is the retention of the store in epochs, or 0 if that is not known. Cutoff lags it after an outage.
+	SummaryEpochCount traffic.Epoch
 	// ListLateEdges and HasCustomerMap are as in Reader. Either may be nil.
 	ListLateEdges  func(epochs Range, amendmentVersion uint64) []aggregate.Membership
 	HasCustomerMap func(epochs Range, digest uint64) bool

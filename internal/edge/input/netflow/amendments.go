@@ -115,7 +115,7 @@ func (d *domain) mayHaveTraffic() bool {
 func (r *Receiver) amendGaps(e *exporter, unfinished traffic.Epoch) {
 	for _, d := range e.domains {
 		if c := d.sequence.chosen(); r.isCounted(e) && d.mayHaveTraffic() {
-			c.gaps.Amend(r.amendments, r.findSilenceTimeout(e), unfinished)
+			c.gaps.Amend(r.amendments, r.findSilenceTimeout(e), unfinished, 0)
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (r *Receiver) confirmExporters(amendedEnd, unfinished traffic.Epoch) {
 		amendments = new(telemetry.Amendments)
 	}
 	for _, e := range r.exporters {
-		e.gaps.Amend(amendments, r.config.SilenceTimeout, amendedEnd)
+		e.gaps.Amend(amendments, r.config.SilenceTimeout, amendedEnd, uint64(max(e.datagramSamples.Get(), 1))*uint64(max(e.sampleWeight.Get(), e.device.rate, 1)))
 		if e.sequence.isStarted && r.confirmations.Update(&e.checkpoint, e.sequence.highest+1, e.sequenceTime) {
 			r.isEvidenceChanged = true
 		}

@@ -240,7 +240,10 @@ func TestGapOfAQuietAgentAmendsTheEpochsSinceItsPreviousDatagram(t *testing.T) {
 	testkit.RequireNoError(t, receiver.SaveState())
 	restarted := newTestReceiver(config)
 	restarted.loadExporters()
-	assertAmendments(t, restarted, 1, 2)
+	// The 50 lost datagrams each have one sample of 1,000 packets.
+	if actual, expected := restarted.amendments.Spans, (traffic.EpochSpans{{First: 1, End: 2, LostPackets: 50_000}}); !slices.Equal(actual, expected) {
+		t.Errorf("the amendments are %v, expected %v", actual, expected)
+	}
 }
 
 // The second agent stops at second 45, when a flood may have begun. Its counter samples were 10 s apart.

@@ -25,11 +25,16 @@ type Amendments struct {
 // changed rate or template. It amends the epochs from that of confirmedTime, the last time at which the stream is known
 // to have been intact, up to end. It amends at most maxDuration, so that a step of the clock does not amend all that it skips.
 func (a *Amendments) AmendSince(confirmedTime time.Time, maxDuration time.Duration, end traffic.Epoch) {
-	span := traffic.EpochSpan{First: traffic.EpochAt(confirmedTime), End: min(end, traffic.EpochAt(confirmedTime.Add(maxDuration))+1)}
+	a.amendLoss(confirmedTime, maxDuration, end, 0)
+}
+
+// amendLoss is AmendSince for epochs that lack about lostPackets, or an unknown number for 0.
+func (a *Amendments) amendLoss(confirmedTime time.Time, maxDuration time.Duration, end traffic.Epoch, lostPackets uint64) {
+	span := traffic.EpochSpan{First: traffic.EpochAt(confirmedTime), End: min(end, traffic.EpochAt(confirmedTime.Add(maxDuration))+1), LostPackets: lostPackets}
 	if confirmedTime.IsZero() || span.First >= span.End {
 		return
 	}
-	if spans := a.Spans.Add(span); !slices.Equal(spans, a.Spans) {
+	if spans := a.Spans.AddLoss(span); !slices.Equal(spans, a.Spans) {
 		a.Spans, a.IsChanged = spans, true
 	}
 }

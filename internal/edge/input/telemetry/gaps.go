@@ -97,11 +97,12 @@ func (gaps Gaps) AwaitsDatagram(epoch traffic.Epoch, now time.Time) bool {
 }
 
 // Amend amends the epochs that were finished without knowledge of a gap in them. unfinished is the first that is not.
-func (gaps Gaps) Amend(amendments *Amendments, maxDuration time.Duration, unfinished traffic.Epoch) {
+// numberPackets is the packets that one missing number stands for, or 0 if that is not known.
+func (gaps Gaps) Amend(amendments *Amendments, maxDuration time.Duration, unfinished traffic.Epoch, numberPackets uint64) {
 	for index := range gaps {
 		if g := &gaps[index]; !g.isAmended && g.StartTime.Before(unfinished.End()) {
 			g.isAmended = true
-			amendments.AmendSince(g.StartTime, maxDuration, unfinished)
+			amendments.amendLoss(g.StartTime, maxDuration, unfinished, uint64(g.MissingCount)*numberPackets)
 		}
 	}
 }
