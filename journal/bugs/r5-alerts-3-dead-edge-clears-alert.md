@@ -16,7 +16,7 @@
 
 I did not build the suggested subtraction of the newest epoch. If a flood ends while an idle edge stops, it gives that edge the whole flood for good.
 
-**Tests.** `TestEveryRuleHasTheOraclesStateOrAnError` runs 56 shapes of rule through 10 faults. Without the fixes, 32 of the shapes resolve when the carrier stops. Also `TestEvidenceExcusesAMissingMemberBesideARestartedCarrier` and `TestMissingEdgeKeepsAtMostItsLoadAfterALongOutage`.
+**Tests.** `TestEveryRuleHasTheOraclesStateOrAnError` runs 56 shapes of rule through 10 faults. Without the fixes, 32 of the shapes resolve when the carrier stops. It later got 41 shapes with a `window`, a baseline, `below` or an edge, 32 in a layer of flows, and four more faults, which found nothing new. Also `TestEvidenceExcusesAMissingMemberBesideARestartedCarrier` and `TestMissingEdgeKeepsAtMostItsLoadAfterALongOutage`.
 
 **Cost.** A pulled rule's alert can clear up to two minutes later if a busy edge stops during it. Each unread edge costs one more query of its total.
 

@@ -6,7 +6,3 @@
 - **Fix:** the renewal is kept until the wider rule has passed.
 - **Test:** the last two phases of `TestRouteIsProvedOnlyWhileItsOwnFloodLasts`.
 - **Cost:** none.
-
-## Open: talerts-2
-
-One missing edge withholds every new route, even if it has never carried the destination. That is the [design's](../route-verification.md#missing-edges) cost, and a large fleet nearly always lacks an edge. `TestKnownBugMissingIdleEdgeWithholdsEveryRoute` shows it. No fix was tried: it needs a stored record of the destinations that each edge carries.
