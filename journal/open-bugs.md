@@ -12,10 +12,8 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | K11 | An edge that is lost for good lacks the sample rows of its last 80 seconds. | Scenario `limit-lost-edge-lacks-its-last-rows` | [Only that edge has the unsent rows](bugs/r5-K11-J8-last-sample-rows.md). |
 | J8 | A restore can lose the last sample rows of a host that has left. | Scenario `limit-restore-loses-hinted-rows` | No fix was tried: [no other copy exists](bugs/r5-K11-J8-last-sample-rows.md). |
 | core-2, the rest | The totals of interfaces are dropped under a very small `summary_bytes`, and for thousands of interfaces late in a long outage. | `TestInterfacesOutrankTablesWithinTheByteLimit`; `TestExactTotalsOutlastTablesButDisplaceNoEpoch` | [They now outrank the tables](bugs/r5-core-2-byte-limit-drops-interfaces.md). |
-| K18, the rest | History loses an edge's totals by region for the minute or hour in which it changed its region. | `TestTotalsFollowAnEdgeFromRegionToRegion` | [The other periods are now divided](bugs/r5-K18-totals-across-regions.md). |
-| D39, the rest | A shard that learns late of an edge's change of region loses both regions' history for that period. | `TestLateMoveLeavesOutBothRegionsAndNotTheFleet` | No fix was tried. A stored table cannot be divided. |
-| D38, the rest | One coordinator's small `history_bytes` coarsens new history on its whole shard. | `TestBudgetOfOneMemberEvictsNothing` | [It no longer deletes any](bugs/r5-D38-one-member-evicts-history.md). The coarsening keeps that member alive. |
-| K43, the rest | A shard that lacks the CPU or the disk for history for over a day loses the counts that waited. | `TestBacklogIsDeferredOnlyBeyondTheSpareBytes` shows the deferral. None shows the loss. | [The deferral](bugs/r5-leads-8-full-disk.md) replaced a full disk and an exit. |
+| D39, the rest | A shard that learns late of an edge's change of region loses the former region's history for that period. | `TestKnownBugLateMoveLeavesOutTheFormerRegion` | [The new region's is now kept](bugs/r5-D39-late-change-of-region.md). An edge cannot be subtracted from a stored sum. |
+| K43, the rest | A shard that lacks the CPU or the disk for history for over a day loses the counts that waited. | `TestKnownBugSummariesThatAreDeferredForOverADayAreLost` | [No finite spool outlasts a lasting overload](bugs/r5-leads-8-full-disk.md). `status` now shows the deferral. |
 
 ## Wrong answers
 
@@ -64,7 +62,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | --- | --- | --- | --- |
 | D12 | A restore can undo the revocation of a token or a credential. | `TestKnownBugRepeatedJoinEnrollsARotatedToken` | [A receipt cannot tell the two holders apart](bugs/r5-K4-J9-access-10-join-receipts.md). |
 | D17, J25 | Backups are not encrypted, and hold secrets. | `TestKnownBugBackupHasThePasswordOfAnAlertmanager` | No fix was tried. |
-| D19, the rest | The bounds that a customer's token reads reveal the fleet's load. | None | [Other customers' traffic under a late map is now left out](bugs/r5-tstate-3-token-reads-other-traffic.md). No fix was tried for the rest. |
+| D19, the rest | The bounds that a customer's token reads reveal the fleet's load. | None | [They no longer have the fleet's total](bugs/r5-D19-token-reads-the-total.md). An unbiased estimate shows the sampling rate. |
 | D11, access-12 | A shard that is cut off from shard 0 accepts revoked tokens and credentials until it returns. | `TestLimitCutOffShardAcceptsARevokedCredential` | [It cannot tell a revocation from none](bugs/testledger-4-5-cut-off-shard-catalog.md). A lease would end reads in every outage of shard 0. |
 |  | An error about a YAML file quotes a secret that is written as a key. | None | It cannot be told from a misspelled key. |
 | K56 | On macOS or NFS, a killed command can leave a hidden file with data or tokens. | None | Fixed only for local disks on Linux. |
