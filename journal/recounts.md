@@ -27,7 +27,7 @@ Records yield to summaries: a full or failed disk deletes them all.
 
 ## Cost
 
-`BenchmarkRecord`, on a loaded machine: 3.2 bytes and 0.3 µs for each sample at the seal, and 0.5 µs at the recount. The first is paid only without a leader, with one more sync. Half of the default room, 128 MiB, holds an hour at 100,000 samples an epoch, and a day at 4,000. The packet path gains one store for a sample with a named customer.
+`BenchmarkRecord`, on a loaded machine: 3.2 bytes and 0.3 µs for each sample at the seal, and 0.5 µs at the recount. The first is paid only without a leader, with one more sync. Half of the default room, 128 MiB, holds an hour at 100,000 samples an epoch, and a day at 4,000. The packet path gains one store for a sample with a named customer. A recount of that whole half delays the edge's next live summaries by about 20 s, by calculation.
 
 ## Wrong guess
 

@@ -12,6 +12,6 @@ A wider hash was rejected, since samples, rows and history all store 32 bits. Re
 
 **Test.** `TestInterfacesWithOneHashKeepTheirOwnTotals`.
 
-**Cost.** One hash and one lookup for each interface at the seal, and a second map of the interfaces' labels in a selector.
+**Cost.** One hash and one lookup for each interface at the seal, and a second map of the interfaces' labels in a selector. In three alternating runs on an idle machine, a NetFlow record took 165, 200 and 239 ns in 069217c1, and 196, 203 and 205 ns now. A sampled frame took 51 to 60 ns, and 51 to 62.
 
 **What remains.** Samples have the shared value, so pulls and rows by interface lack such an edge, marked. Until one run of the edge has seen both names, the second counts under the name that history has for the value, as it did before. `TestKnownBugInterfaceTakesTheNameOfAnEarlierRunsWithItsHash` shows that.
