@@ -13,3 +13,7 @@ Its templates decide: 1024 and 2048 with ports, and 1025 and 2049 for ICMP. A ne
 ## Test and cost
 
 `TestTemplatesOfSoftflowdSelectItsNumbering`, which also loses a datagram. Only a domain's first templates are compared.
+
+## Open vSwitch
+
+One of two runs of its NetFlow 5 then showed the same false gap. That version has no templates, but its first datagram states the index of its last record, which now selects the numbering (`TestFirstDatagramOfOpenVSwitchSelectsItsNumbering`). If the edge misses that datagram, or it has one record, one marked gap can remain.

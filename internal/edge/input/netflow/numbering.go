@@ -122,12 +122,12 @@ func (d *domain) hasSoftflowdTemplates() bool {
 	return true
 }
 
-// preferSoftflowd gives a new IPFIX domain with those templates the numbering of softflowd, since its
-// first larger datagram has the same numbers as a loss has by the standard.
-func (d *domain) preferSoftflowd() {
-	if candidates := d.sequence.candidates; d.restartCount == 0 && candidates[0].numbering == 0 && d.hasSoftflowdTemplates() {
+// preferNumbering starts a new domain with the numbering of the exporter that it resembles.
+// Under includesOwn, the first larger datagram has the same numbers as a loss has by the standard.
+func (d *domain) preferNumbering(preferred numbering) {
+	if candidates := d.sequence.candidates; d.restartCount == 0 && candidates[0].numbering == 0 {
 		for index, c := range candidates {
-			candidates[index].penalty += c.numbering.computePenalty(omitsOptions|includesOwn) - c.numbering.computePenalty(0)
+			candidates[index].penalty += c.numbering.computePenalty(preferred) - c.numbering.computePenalty(0)
 		}
 	}
 }

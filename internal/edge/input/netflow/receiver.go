@@ -186,7 +186,10 @@ func (m *messageReader) readDatagram(h header, body []byte) (isConsecutive bool)
 	m.index, m.isLate = m.exporter.datagramCount, m.domain.sequence.isLate(&m.header, m.now)
 	if h.domain.Version == version5 {
 		m.announce(rateScope{Domain: h.domain}, 0, h.rate5, nil, refresh{m.domain, m.index})
-		err = m.readRecords(template5, body)
+		// Open vSwitch states the index of a datagram's last record, from 0. By the standard, the first number is 0.
+		if err = m.readRecords(template5, body); m.domain.sequence.latest.Arrival.IsZero() && h.sequence > 0 && h.sequence+1 == m.usage.dataCount {
+			m.domain.preferNumbering(includesOwn)
+		}
 	} else {
 		err = m.readSets(body)
 	}
@@ -246,8 +249,8 @@ func (m *messageReader) readSets(body []byte) error {
 			}
 		case id <= setOptionsIPFIX && id >= setTemplatesIPFIX == isIPFIX:
 			previousCount := len(m.domain.templates)
-			if err = m.defineTemplates(m.exporter, m.domain, id, content, m.now, m.refreshTemplate); isIPFIX && previousCount < softflowdTemplateCount {
-				m.domain.preferSoftflowd()
+			if err = m.defineTemplates(m.exporter, m.domain, id, content, m.now, m.refreshTemplate); isIPFIX && previousCount < softflowdTemplateCount && m.domain.hasSoftflowdTemplates() {
+				m.domain.preferNumbering(omitsOptions | includesOwn)
 			}
 		}
 		if err != nil {

@@ -51,6 +51,14 @@ func TestTemplatesOfSoftflowdSelectItsNumbering(t *testing.T) {
 	}
 }
 
+func TestFirstDatagramOfOpenVSwitchSelectsItsNumbering(t *testing.T) {
+	b := newBench(t, flows)
+	b.send(buildDatagram5(3, 1, 4), buildDatagram5(7, 1, 4), buildDatagram5(12, 1, 5))
+	b.assertEpoch("complete", 3*13)
+	b.send(buildDatagram5(22, 1, 5))
+	b.assertEpoch("sequence_gap", 0)
+}
+
 // Each case follows datagrams of 5 records, which fit several numberings. A negative size is that of a lost datagram, and 0 is a template.
 func TestLossThatResemblesAnotherNumberingIsAGap(t *testing.T) {
 	for _, sizes := range [][]int{{5, -5, 10, -10, 20, 25}, {20, 7, 5, -5, 10, -10, 20}, {0, -1, 5}} {
