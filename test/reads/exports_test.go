@@ -164,3 +164,28 @@ func TestExportByStepsNeedsOnlyItsOwnSource(t *testing.T) {
 		})
 	}
 }
+
+// The host is expected in the last epoch, and its shard has declared that epoch ready without it.
+func TestBillAtItsStatedEndIsAnsweredByEveryMemberAfterAJoin(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{MemberCount: 3})
+		enrolled := c.NewHost("ams-1")
+		testkit.RequireNoError(t, enrolled.Enroll(api.NewEdge{Region: "ams"}))
+		enrolled.Start()
+		testkit.RequireNoError(t, c.CreateJoinToken("pool", "ams", time.Hour))
+		end := time.Now().Truncate(time.Minute).Add(3 * time.Minute)
+		time.Sleep(time.Until(end.Add(300 * time.Millisecond)))
+		joining := c.NewHost("ams-2")
+		joining.UseJoinToken("pool")
+		joining.ClockOffset = -time.Minute
+		joining.Start()
+		time.Sleep(100 * time.Millisecond)
+		for _, n := range c.ListNodes() {
+			answer, err := n.Client.ExportCounts(t.Context(), must(url.ParseQuery("measure=packets"+formatPeriod(end.Add(-time.Minute), end))))
+			if err != nil || !answer.End.Equal(end) || answer.Coverage.ExpectedCount != 2 {
+				t.Errorf("on %s the bill is %+v with the error %v, expected two edges and the end %s", n.Config.Name, answer, err, end)
+			}
+		}
+	})
+}

@@ -25,6 +25,8 @@ const seriesConcurrency = 32
 
 // readExtent returns the times for which history can answer request.
 func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store.State, history.Extent, error) {
+	// A host that joins after the default epoch was chosen can make that epoch unfinished on a follower.
+	defaultEpoch := r.ChooseDefaultEpoch()
 	state, err := r.log.ReadState(ctx)
 	// A copy of the catalog that has no edge may be that of a shard which has yet to reach the first.
 	if err == nil && state.Catalog.FindLayerFirstEpoch(request.Layer) > r.epochs.FindFinishedEpoch(state) {
@@ -38,7 +40,7 @@ func (r *Router) readExtent(ctx context.Context, request *query.Request) (*store
 	}
 	counted := history.Range{
 		First: state.Catalog.FindLayerFirstEpoch(request.Layer),
-		Last:  r.epochs.FindFinishedEpoch(state),
+		Last:  max(r.epochs.FindFinishedEpoch(state), defaultEpoch),
 	}
 	if counted.First > counted.Last {
 		return nil, history.Extent{}, errortype.Errorf(query.ErrEmptyScope, "%w: no edge was enrolled in any finished epoch%s",
