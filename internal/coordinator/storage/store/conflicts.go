@@ -15,7 +15,22 @@ import (
 )
 
 // The first summary of an edge and epoch stays counted. Of each different one, the store retains the totals,
-// by which answers raise their upper bounds. They are deleted with the epoch's summaries.
+// by which answers raise their upper bounds. They are deleted with the epoch's summaries. Its checksum stays until
+// the late cutoff, so that history does not add the totals again after a resend.
+
+// encodeRefusedChecksumKey returns a key without a value, which is deleted with the checksums of the accepted summaries.
+func encodeRefusedChecksumKey(sent Summary) []byte {
+	return encodeKey(prefixChecksums, uint64(sent.Epoch), uint64(sent.Edge), uint64(sent.computeChecksum()))
+}
+
+// wasRefused reports whether an earlier command has recorded the totals of sent.
+func (u *update) wasRefused(sent Summary) (bool, error) {
+	_, err := readValue(u.db, encodeRefusedChecksumKey(sent))
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
 
 // hasRecordedConflict reports whether entry has all that the store retains of sent, which is not the first summary of its edge.
 func (s *State) hasRecordedConflict(entry feed.Entry, sent Summary) bool {
@@ -45,6 +60,7 @@ func (u *update) recordConflict(entry *feed.Entry, sent Summary) error {
 	value, err := binary.Append(nil, binary.BigEndian, refused.Volumes)
 	return errors.Join(err,
 		u.batch.Set(encodeKey(prefixRefusedSummary, uint64(entry.Epoch), uint64(sent.Edge), uint64(refused.Checksum)), value, nil),
+		u.batch.Set(encodeRefusedChecksumKey(sent), nil, nil),
 		rowstore.AddRefusedVolumes(u.db, u.batch, entry.Epoch, sent.Edge, refused.Checksum, refused.Volumes),
 	)
 }

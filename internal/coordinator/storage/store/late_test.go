@@ -73,6 +73,24 @@ func TestOtherBytesAfterTheRetentionAreNotAcknowledged(t *testing.T) {
 	}
 }
 
+// An edge sends a refused summary again after a recovery. History would add its totals to the upper bounds twice.
+func TestRefusedSummaryIsRecordedOnceAcrossTheRetention(t *testing.T) {
+	s := newLateStore(t, catalog.FeatureVersion)
+	refused := []Summary{{20, 1, []byte{2}}}
+	s.expectOutcomes(t, refused, Conflict)
+	s.recordHistory()
+	s.execute(EncodeCutoff(22))
+	s.restart()
+	s.expectOutcomes(t, refused, RecordedConflict)
+	if late := s.State().Feed.Before(22); late.Len() > 0 {
+		t.Errorf("the feed has the late entry %+v, expected none", late.At(0))
+	}
+	s.expectOutcomes(t, []Summary{{20, 1, []byte{3}}, refused[0], {20, 1, []byte{1}}}, RecordedConflict, RecordedConflict, Duplicate)
+	if actual := s.State().Feed.Find(20).Refused; len(actual) != 1 {
+		t.Errorf("the late entry has the refused summaries %+v, expected only the new one", actual)
+	}
+}
+
 func TestConflictAfterTheRetentionChangesNothingInTheSecondFeatureVersion(t *testing.T) {
 	s := newLateStore(t, catalog.SecondFeatureVersion)
 	s.expectOutcomes(t, []Summary{{7, 1, []byte{9}}}, RecordedConflict)

@@ -122,6 +122,13 @@ func (u *update) addSummaries(payload []byte) error {
 		if *outcome != 0 && (*outcome != RecordedConflict || u.state.FeatureVersion < catalog.ThirdFeatureVersion) {
 			continue
 		}
+		if *outcome == RecordedConflict {
+			if wasRefused, err := u.wasRefused(summary); err != nil {
+				return err
+			} else if wasRefused {
+				continue
+			}
+		}
 		index, isCloned := modified[summary.Epoch]
 		if !isCloned {
 			index = u.state.Feed.Find(summary.Epoch)
