@@ -38,7 +38,7 @@ func (a *admission) submitBundle(b bundle.Bundle, done bundleFunc) {
 	}
 	members := make([]store.Summary, len(decoded))
 	for index, member := range decoded {
-		if err := a.checkLayer(member.Summary); err != nil {
+		if err := cmp.Or(a.checkLayer(member.Summary), a.checkCustomerMap(member.Summary)); err != nil {
 			refuse(bundle.Excluded, err)
 			return
 		}

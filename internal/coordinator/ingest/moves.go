@@ -32,6 +32,8 @@ const (
 type Shards interface {
 	// CheckAcceptsSummaries fails while the shard is a copy, or waits for the confirmation of a recovery.
 	CheckAcceptsSummaries() error
+	// MayLackChanges reports whether this leader has yet to copy the changes of the catalog that are dated up to epoch.
+	MayLackChanges(epoch traffic.Epoch) bool
 	// ForwardSummary returns what the leader of the shard owner has done with request. It sets request.Sender.
 	ForwardSummary(ctx context.Context, owner int, request *peerpb.ForwardedSummary) (*peerpb.SummaryOutcome, error)
 	// CheckReported fails unless the owner of epoch has a summary of the edge, or had one before its retention ended.

@@ -62,6 +62,8 @@ func (a *admission) submitSummary(candidate store.Summary, isLive bool, acknowle
 		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, "the edge is not enrolled in the epoch, and its first epoch may yet be corrected")
 	} else if outcome := a.config.Store.FindOutcome(candidate); outcome != 0 {
 		acknowledge(describeOutcome(outcome))
+	} else if err := a.checkCustomerMap(decoded); err != nil {
+		acknowledge(ingestpb.Acknowledgement_OUTCOME_RETRY, err.Error())
 	} else if isLive {
 		a.live.submit(candidate, acknowledge)
 	} else {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/rivermark/sketchmon/internal/catalog"
+	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
 )
 
@@ -30,8 +31,10 @@ func (s *Syncer) FollowFirstShard(ctx context.Context) {
 			s.recordSync(nil)
 			return nil
 		}
+		datedEpoch := s.readDatedEpoch()
 		err := s.syncCatalog(ctx, first)
 		if s.recordSync(err); err == nil {
+			s.followedEpoch.Store(int64(datedEpoch))
 			err = s.storeRefresh(ctx)
 		}
 		if err != nil {
@@ -43,6 +46,11 @@ func (s *Syncer) FollowFirstShard(ctx context.Context) {
 		_, _ = first.WaitForCatalog(ctx, &peerpb.CatalogVersion{Version: s.store.State().Catalog.Version()})
 		return nil
 	})
+}
+
+// MayLackChanges implements ingest.Shards.
+func (s *Syncer) MayLackChanges(epoch traffic.Epoch) bool {
+	return s.shard != catalog.FirstShard && traffic.Epoch(s.followedEpoch.Load()) < epoch
 }
 
 // minFailureDuration exceeds an election on the first shard.

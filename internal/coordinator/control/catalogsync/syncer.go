@@ -58,7 +58,9 @@ type Syncer struct {
 	declarations   declarations
 	// refreshedEpoch is an epoch up to which this replica has the first shard's changes, or 0.
 	refreshedEpoch atomic.Int64
-	backdating     atomic.Pointer[backdating]
+	// followedEpoch is the same for the last copy of FollowFirstShard, which only a leader makes.
+	followedEpoch atomic.Int64
+	backdating    atomic.Pointer[backdating]
 	// syncFailure is nil unless the last copy of FollowFirstShard has failed.
 	syncFailure atomic.Pointer[syncFailure]
 	// nextComparedID is the progress of unifyDates, which only MaintainCatalog calls.

@@ -34,7 +34,8 @@ func (r *Reader) addLatePeriod(s *Snapshot, p, own period) error {
 		s.latePeriods = append(s.latePeriods, latePeriod{p.late(), own, movedRegions})
 		s.amendments[p.late()] = amended
 		s.checkRecordTags(marker, movedRegions)
-		if reassigned, exists := s.reassignedPeriods[own]; exists {
+		// Summaries that arrived after the shard got the map are recorded under it.
+		if reassigned, exists := s.reassignedPeriods[own]; exists && r.isMismatched(s, p.late(), marker) {
 			s.reassignedPeriods[p.late()] = reassigned
 		}
 		s.revision += marker.GetRevision()
