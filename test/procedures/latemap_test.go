@@ -2,6 +2,7 @@ package procedures
 
 import (
 	"math"
+	"net/url"
 	"testing"
 	"time"
 
@@ -38,6 +39,11 @@ func TestLateMapLeavesTheBoundsAndTheShareOfAnUnchangedCustomer(t *testing.T) {
 		}
 		if actual := readShare("dimension=customer&key=acme"); actual >= expected {
 			t.Errorf("the share of acme is %g, expected less than %g", actual, expected)
+		}
+		// No map changes the total.
+		total := must(w.Admin().Series(t.Context(), must(url.ParseQuery("dimension=customer&region=ams&step=1m"+period)))).Points[0]
+		if total.Partial || total.EstimatedTrafficShare != 1 || total.Upper != total.Estimate || total.Estimate != w.query("dimension=dst_port&region=ams"+period).Total {
+			t.Errorf("the total by customer is %+v, expected it complete and exact", total)
 		}
 	})
 }

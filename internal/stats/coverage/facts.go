@@ -35,12 +35,14 @@ type Catalog struct {
 	LoadReassignments func() (ids *roaring.Bitmap, isComplete bool)
 	// CustomerIDs, unless empty, has all the customers whose packets the answer counts. None is traffic.None.
 	CustomerIDs []uint32
+	// IsScopeTotal is set if the answer is only the total of its scope, which no map changes.
+	IsScopeTotal bool
 }
 
-// isUnaffectedByMaps reports whether the answer counts only customers that have the same packets under the maps that edges got late.
+// isUnaffectedByMaps reports whether the answer counts all customers together, or only those that have the same packets under the maps that edges got late.
 func (c *Catalog) isUnaffectedByMaps() bool {
 	if c.LoadReassignments == nil || len(c.CustomerIDs) == 0 {
-		return false
+		return c.IsScopeTotal
 	}
 	ids, isComplete := c.LoadReassignments()
 	return isComplete && !slices.ContainsFunc(c.CustomerIDs, ids.Contains)

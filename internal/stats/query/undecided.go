@@ -22,7 +22,9 @@ func NewScopeNarrower(request Request, customers *customer.Map, mapDigest uint64
 // newScopeNarrower is NewScopeNarrower for the customers whose rows in customers are those with which the edges have counted.
 func newScopeNarrower(request Request, customers *customer.Map, hasSameRows func(id uint32) bool) ScopeNarrower {
 	return func(scope interval.Scope, key string) interval.Scope {
-		if !canNarrow(scope) || request.IsTotalOnly {
+		if request.IsScopeTotal() {
+			return scope.ExcludeReassigned()
+		} else if !canNarrow(scope) || request.IsTotalOnly {
 			return scope
 		}
 		id := cmp.Or(ParseCustomerID(request.Dimension, key, customers), ParseCustomerID(traffic.Customer, request.Filters[traffic.Customer], customers))
@@ -66,6 +68,9 @@ func (e *Engine) restrictBounds(p *plan, rows []aggregate.Row) bool {
 		return row.Scope.Reassigned.Value > 0 && narrowScope(row.Scope, e.formatKey(p, row.Keys)).Reassigned.Value > 0
 	})
 }
+
+// IsScopeTotal reports whether r asks only for the total of all keys, which includes those that a late customer map omits.
+func (r *Request) IsScopeTotal() bool { return r.IsTotalOnly && len(r.Filters) == 0 && !r.IsRestricted }
 
 // ListCountedCustomers returns the customers to which the keys or the filter of r confine it, or nil.
 func (r *Request) ListCountedCustomers(customers *customer.Map) (ids []uint32) {

@@ -158,7 +158,7 @@ func (r *Router) queryCatalog(ctx context.Context, read ownRead, isCatalogCurren
 		if request.Steps.EpochCount > 0 { // A pull has one loss for all the steps.
 			first = min(first, request.Steps.First)
 		}
-		engine.Catalog.CustomerIDs = request.ListCountedCustomers(engine.Customers)
+		engine.Catalog.CustomerIDs, engine.Catalog.IsScopeTotal = request.ListCountedCustomers(engine.Customers), request.IsScopeTotal()
 		engine.Catalog.LoadReassignments = sync.OnceValues(func() (*roaring.Bitmap, bool) {
 			return state.Catalog.ListReassignedIDs(first, engine.Customers.Digest())
 		})
