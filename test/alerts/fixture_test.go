@@ -30,6 +30,7 @@ const (
 // post is one alert in a request to Alertmanager.
 type post struct {
 	Labels, Annotations map[string]string
+	EndsAt              time.Time
 	receivedAt          time.Time
 }
 
@@ -208,7 +209,12 @@ func (f *fleet) takeBackup(shard int) testcluster.Backup {
 // recoverShard restores backup, activates it and confirms the roster.
 func (f *fleet) recoverShard(backup testcluster.Backup) {
 	testkit.RequireNoError(f.t, f.RestoreShard(backup))
-	f.StartShard(backup.Shard)
+	f.activateShard(backup.Shard)
+}
+
+// activateShard starts a restored shard, activates it and confirms the roster.
+func (f *fleet) activateShard(shard int) {
+	f.StartShard(shard)
 	time.Sleep(5 * time.Second)
 	testkit.RequireNoError(f.t, f.Activate(len(f.Shards)))
 	_, err := f.Admin().ConfirmRosterWithOptions(f.t.Context(), api.ConfirmationOptions{IsNothingLost: true})

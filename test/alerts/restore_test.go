@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,6 +24,35 @@ func TestRestoreOfTheFirstShardResolvesItsLostAlert(t *testing.T) {
 		f.recoverShard(backup)
 		time.Sleep(2 * time.Minute)
 		f.expectFirings("Fleet 443 unrecorded", "Fleet 443 fallback_shard=1 handed_over", "Fleet 443 late")
+	})
+}
+
+// The first recovery is dated an hour ahead, so the second has a lower generation. So has a deposed shard beside a live one.
+func TestRestoreResolvesAnAlertOfALaterGenerationUnlessThatStillPosts(t *testing.T) {
+	runParallel(t, func(t *testing.T) {
+		f := startFleet(t, testcluster.Options{}, "fra-1")
+		f.setRules(newRule("Fleet", "", ""))
+		backup, n := f.takeBackup(0), f.Shards[0][0]
+		f.CutShardPower(0)
+		n.SetClockOffset(time.Hour)
+		testkit.RequireNoError(t, f.RestoreShard(backup))
+		n.SetClockOffset(0)
+		f.activateShard(0)
+		f.scheduleFlood("fra-1", 6)
+		time.Sleep(30 * time.Second)
+		f.CutShardPower(0)
+		time.Sleep(time.Minute)
+		f.recoverShard(backup)
+		time.Sleep(30 * time.Second)
+		f.mutex.Lock()
+		live := post{Labels: map[string]string{"alertname": "Live"}, Annotations: map[string]string{"sender": f.posts[0].Annotations["sender"]}, EndsAt: time.Now().Add(24 * time.Hour)}
+		f.posts = append(f.posts, live)
+		f.mutex.Unlock()
+		time.Sleep(2 * time.Minute)
+		active := slices.DeleteFunc(f.listActive(), func(p post) bool { return p.Labels["late"] != "" })
+		if len(active) != 1 || active[0].Labels["alertname"] != "Live" {
+			t.Errorf("the active alerts are %v, expected only that of the live generation", active)
+		}
 	})
 }
 

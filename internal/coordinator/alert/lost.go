@@ -12,7 +12,7 @@ import (
 
 // A restore loses the alerts since its backup, and then only the Alertmanagers know their labels. Each post names its
 // Sender, and a delivery posts the whole state. So after one, an alert that still names an earlier generation of the same
-// shard is lost. A deposed leader finds none of its successor's. See journal/bugs/restore-leaves-alert-firing.md.
+// shard is lost. A deposed leader finds none that its successor still posts. See journal/bugs/restore-leaves-alert-firing.md.
 
 const (
 	senderAnnotation = "sender"
@@ -32,19 +32,21 @@ func (s Sender) formatPrefix() string { return fmt.Sprintf("%s/%d/", s.ClusterID
 
 func (s Sender) String() string { return fmt.Sprint(s.formatPrefix(), s.Generation) }
 
-// replaces reports whether text names an earlier generation of the shard of s.
-func (s Sender) replaces(text string) bool {
-	number, isSameShard := strings.CutPrefix(text, s.formatPrefix())
-	generation, err := strconv.ParseUint(number, 10, 64)
-	return isSameShard && err == nil && generation < s.Generation
-}
-
 // lostSearch is the progress of resolveLost for one Alertmanager.
 type lostSearch struct {
 	sender             Sender
 	address            string
 	startedAt, retryAt time.Time
 	isDone             bool
+}
+
+// isLost reports whether alert names an earlier generation of the shard, or a later one that has not posted it since
+// the search began. A recovery under a wrong clock has such a generation.
+func (s *lostSearch) isLost(alert postableAlert) bool {
+	number, isSameShard := strings.CutPrefix(alert.Annotations[senderAnnotation], s.sender.formatPrefix())
+	generation, err := strconv.ParseUint(number, 10, 64)
+	isAbandoned := alert.EndsAt.Before(s.startedAt.Add(alertLifetime))
+	return isSameShard && err == nil && (generation < s.sender.Generation || generation > s.sender.Generation && isAbandoned)
 }
 
 // hasLostSearch reports whether resolveLost needs further deliveries.
@@ -80,7 +82,7 @@ func (m *Manager) resolveLost(ctx context.Context, state *storedState, index int
 				return rule.Name == lost.Labels["alertname"] && now.Sub(search.startedAt) < refireTimeout+time.Duration(rule.For)
 			}
 			switch {
-			case !search.sender.replaces(lost.Annotations[senderAnnotation]):
+			case !search.isLost(lost):
 			case slices.ContainsFunc(state.Rules, isHeld):
 				isWaiting = true
 			default:
