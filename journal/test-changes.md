@@ -149,3 +149,18 @@ The other 171 covered cases, on alerts, outages, rates and limits, were not read
 ## A check that became weaker after 069217c1
 
 `checkShares` of the model had asserted the wrong share of tstate-1. Its replacement accepts a range for a partial answer with a late customer map, and that range includes the old value. Two readers who did not write it found it weaker, and it was then tightened: the share must lack at least the traffic that a covered edge has counted for the wrong customer, which excludes the old value. The same check now expects a clone without counts to weigh as much as its edge, where it expected the share 1 with `load_unknown`.
+
+## The model, after 1 in 30 new seeds had failed
+
+No second reader has checked these yet.
+
+| Change | Strictness |
+| --- | --- |
+| The Alertmanager of the model and of the fault tests answers a GET. It had refused it, so a restored shard could not resolve its lost alerts. | Stricter: a firing that a restore of shard 0 has erased must now resolve too. That found [a bug](bugs/r5-model-5-alert-of-a-later-generation.md). |
+| `checkShares` expects one value under a late map, within 0.1 as in 069217c1: the share without the customers who have lost addresses. | Stricter than the range above. A range remains only for an edge that lacks some epochs, may be in a bundle, or is on a shard that may have recorded the epoch before it got the map. Those answers have only a bound of what is omitted. |
+| An upper bound of the total has no room for a late map. | Stricter. [The product was wrong](bugs/r5-model-4-total-under-a-late-map.md). |
+| `mayBeOutdated` (T25) excuses a lost map only after a restore of shard 0, not of any shard. | Stricter |
+| Epochs before a map in its minute are checked as epochs under a late map, if their shard may have got it after the retention and their own tables have expired. | **Looser** for at most five epochs of such a map: changed customers may be left out there. Bounds must still hold, and unchanged customers be exact. The shard summed that minute without knowing of the map, so no fix is possible. 069217c1 let the whole minute be missing. |
+| A percentile of a changed customer need not cover the epochs under a late map. | **Looser** than the last commit, which contradicted the manual and failed. As 069217c1 for such a key, and stricter for the total. |
+| The sample rows of a backlog are due 35 s after the edge's return, not 25 s. | **Looser** by one epoch. The summaries have 25 s, and [the rows follow](../docs/internals/sample-rows.md#one-minute) with one call in each epoch. Seed 600312 had them after 25.8 s. |
+| A host that joins under a coordinator's wrong clock may be expected 0.5 s earlier. | **Looser** by one epoch without traffic, for a join within 0.5 s after a boundary. A host's own wrong clock had that allowance, and the product cannot tell which is wrong. |

@@ -143,16 +143,15 @@ func (c *alertChecker) checkFinalState() {
 			slices.ContainsFunc(latest.Coverage.Missing, func(gap query.Gap) bool { return a.MissingRates[gap.Edge] > 0 }))
 	}
 	for _, f := range c.ListFirings() {
-		notifiedEpoch := traffic.EpochAt(f.NotifiedAt)
-		if containsEpoch(c.lostAlertEpochs, notifiedEpoch) {
-			continue // A restore has erased the firing.
-		}
-		if c.answerCounts[fmt.Sprintf("firings of %s, late %t, by the minute %t, fallback %t", f.Rule, f.IsLate, f.IsMinuteMean, f.FallbackShard != "")]++; f.FallbackShard == "" &&
-			!slices.ContainsFunc(kept, func(a alert.Alert) bool { return a.ID == f.ID }) {
+		c.answerCounts[fmt.Sprintf("firings of %s, late %t, by the minute %t, fallback %t", f.Rule, f.IsLate, f.IsMinuteMean, f.FallbackShard != "")]++
+		// A firing that a restore has erased must resolve all the same.
+		mayBeErased := containsEpoch(c.lostAlertEpochs, traffic.EpochAt(f.NotifiedAt))
+		if f.FallbackShard == "" && !mayBeErased && !slices.ContainsFunc(kept, func(a alert.Alert) bool { return a.ID == f.ID }) {
 			c.reportFailure("alert", fmt.Errorf("history lacks a firing of rule %s", f.Rule), "%+v", f)
 		}
 		if f.IsActive && !f.IsLate && f.Rule != "Idle" && !mayStayActive[f.ID] {
-			c.reportFailure("alert", fmt.Errorf("rule %s fires for %q after the last flood", f.Rule, f.Key), "%+v\n\t%s", f, encodeJSON(must(c.Admin().ReadFiring(c.t.Context(), f.ID)).Alert))
+			stored, err := c.Admin().ReadFiring(c.t.Context(), f.ID) // History lacks a fallback's firing.
+			c.reportFailure("alert", fmt.Errorf("rule %s fires for %q after the last flood", f.Rule, f.Key), "%+v\n\tstored: %s, %v", f, encodeJSON(stored), err)
 		}
 	}
 }

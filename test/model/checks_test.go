@@ -169,8 +169,7 @@ func (m *model) checkCount(s selection, draws []draw, key string, result query.R
 		return m.countKey(s, e, key)
 	})
 	_, reassigned := boundSum(draws, func(e edgeEpoch) float64 {
-		// A row that stands for the total has the loss of its table.
-		if m.isReassigned(e, cmp.Or(key, "none")) {
+		if m.isReassigned(e, key) {
 			return 2 * m.countKey(s, e, "")
 		}
 		return 0
@@ -208,12 +207,8 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 	// A host can join and report while the reads run, before the model knows it.
 	isExpected := func(e edgeEpoch) bool { return e.isRequired || hasID(coverage.CoveredIDs, e.host.id) }
 	if total := m.sumKey(s, filter(m.listEdgeEpochs(s, first, last, false), isExpected), ""); total > 0 && m.isGapPredictable(s, first, last, coverage) {
-		// A partial answer may leave out all the traffic of a host that had an earlier map.
-		edgeEpochs := m.listEdgeEpochs(s, first, last, true)
-		reassigned := m.sumKey(s, filter(edgeEpochs, func(e edgeEpoch) bool {
-			return answer.Partial && slices.ContainsFunc(edgeEpochs, func(other edgeEpoch) bool { return other.host == e.host && hasStaleMap(other) })
-		}), "")
-		misattributed, minUnreported, maxUnreported := m.sumMisattributed(s, edgeEpochs, answer), 0.0, 0.0
+		minOmitted, maxOmitted := m.boundOmittedTraffic(s, m.listEdgeEpochs(s, first, last, false), answer)
+		var minUnreported, maxUnreported float64
 		for _, gap := range coverage.Degraded {
 			// The refused summaries of a clone are uncounted traffic. Their packets have the edge's mean length.
 			s.edge = getHostName(gap)
@@ -231,7 +226,7 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 				minUnreported, maxUnreported = minUnreported+lower, maxUnreported+upper
 			}
 		}
-		lowest, highest := (answer.Total-reassigned)/(total+maxUnreported), (answer.Total-misattributed)/(total+minUnreported)
+		lowest, highest := (answer.Total-maxOmitted)/(total+maxUnreported), (answer.Total-minOmitted)/(total+minUnreported)
 		if share := coverage.EstimatedTrafficShare; share < lowest-maxShareError || share > highest+maxShareError {
 			return fmt.Errorf("the estimated traffic share is %.3f, expected about %.3f to %.3f", share, lowest, highest)
 		}
@@ -239,25 +234,34 @@ func (m *model) checkShares(s selection, first, last traffic.Epoch, answer *quer
 	return nil
 }
 
-// sumMisattributed returns the traffic that the covered edges have counted for another customer than its owner.
-// It is 0 unless answer has a result for such a customer.
-func (m *model) sumMisattributed(s selection, edgeEpochs []edgeEpoch, answer *query.Answer) (sum float64) {
-	isRequested := false
+// boundOmittedTraffic returns the least and the most traffic that late maps take from the share of answer: that of the customers
+// who have lost addresses. The two differ only for an edge that lacks some epochs, and where a shard has only a sum.
+// Both are 0 if the answer names no such edge, and has no result for a customer whose flows have changed.
+func (m *model) boundOmittedTraffic(s selection, edgeEpochs []edgeEpoch, answer *query.Answer) (least, most float64) {
+	isAffected := slices.ContainsFunc(answer.Coverage.Degraded, func(gap query.Gap) bool {
+		_, exists := gap.CountReasons()[traffic.ReasonConfigurationMismatch]
+		return exists
+	})
 	for _, e := range filter(edgeEpochs, hasStaleMap) {
-		if !e.isRequired || !hasID(answer.Coverage.CoveredIDs, e.host.id) || s.region != "" && s.region != e.host.findAssignment(e.epoch).region {
-			continue
-		}
+		isCovered, total := e.isRequired && hasID(answer.Coverage.CoveredIDs, e.host.id), m.countKey(s, e, "")
 		e.flows = filter(e.flows, func(f flow) bool {
 			names := []string{f.formatKey(s.dimension, e.staleMap), f.formatKey(s.dimension, m.findCustomerMap(e.epoch))}
-			isRequested = isRequested || names[0] != names[1] && slices.ContainsFunc(answer.Results, func(r query.Result) bool { return slices.Contains(names, r.Key) })
-			return names[0] != names[1]
+			isAffected = isAffected || isCovered && names[0] != names[1] && slices.ContainsFunc(answer.Results, func(r query.Result) bool { return slices.Contains(names, r.Key) })
+			return m.hasLostAddresses(e, names[0])
 		})
-		sum += m.countKey(s, e, "")
+		omitted := m.countKey(s, e, "")
+		if isCovered {
+			least += omitted
+		}
+		if e.mayBeSummed {
+			omitted = total
+		}
+		most += omitted
 	}
-	if !isRequested {
-		return 0
+	if !isAffected {
+		return 0, 0
 	}
-	return sum
+	return least, most
 }
 
 // isGapPredictable reports whether every missing edge has traffic throughout, and had delivered such an epoch shortly before.
@@ -281,7 +285,7 @@ func (m *model) mayForgetLoad(s selection, own []edgeEpoch) bool {
 		region := e.host.findAssignment(e.epoch).region
 		isMoved := slices.ContainsFunc(m.moves[region], func(moved ownership) bool { return moved.firstEpoch == e.epoch })
 		return (isMoved || slices.Contains(m.faults[m.findRegionShard(region, e.epoch)].restartEpochs, e.epoch)) &&
-			!slices.ContainsFunc(m.listEdgeEpochs(s, e.epoch-traffic.Epoch(retention/traffic.EpochDuration), e.epoch-1, false), func(earlier edgeEpoch) bool {
+			!slices.ContainsFunc(m.listEdgeEpochs(s, e.epoch-retentionEpochCount, e.epoch-1, false), func(earlier edgeEpoch) bool {
 				return earlier.isCountable && earlier.epoch <= e.host.deliveredEpoch
 			})
 	})

@@ -62,7 +62,8 @@ func (w *world) setClock(n *testcluster.Node, offset time.Duration) {
 func (w *world) allowEarlyStart(h *host) {
 	for _, n := range w.ListNodes() {
 		if hasWrongClock(n) {
-			h.earliestEpoch = min(h.earliestEpoch, traffic.EpochAt(n.ReadClock()))
+			// That clock disagrees with the host's, so the start is dated as in joinHost for a wrong clock.
+			h.earliestEpoch = min(h.earliestEpoch, traffic.EpochAt(n.ReadClock().Add(-traffic.ClockTolerance)))
 		}
 	}
 }

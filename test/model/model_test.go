@@ -10,6 +10,12 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
+const (
+	retentionEpochCount = traffic.Epoch(retention / traffic.EpochDuration)
+	// tableSlackEpochCount is how long history retains an epoch's own tables after its summaries.
+	tableSlackEpochCount = 30
+)
+
 // model is what the guarantees say about a run. It uses no code of the coordinator.
 type model struct {
 	hosts []*host
@@ -24,8 +30,12 @@ type model struct {
 	undecidedMove *regionMove
 	// blindSpans has an element for each restore.
 	blindSpans []blindSpan
+	// hasRelays is set if the hosts of relayedRegions may send bundles.
+	hasRelays bool
 	// faults is indexed by shard.
 	faults []shardFaults
+	// hasRestoredFirstShard is set from the first restore of shard 0, which alone can lose a map.
+	hasRestoredFirstShard bool
 	// isUnconfirmed is set from a restore of shard 0 until confirmedAt.
 	isUnconfirmed bool
 	confirmedAt   time.Time
@@ -71,7 +81,10 @@ type edgeEpoch struct {
 	// isDue: an answer must count it.
 	isDue bool
 	// staleMap is the earlier map with which the edge has counted customers, or nil.
+	// It is also set if history may have summed the epoch with such epochs of its minute.
 	staleMap *customerMap
+	// mayBeSummed: the shard may have its counts by customer only in a sum with other edges: in a bundle, or in history from before it got the map.
+	mayBeSummed bool
 }
 
 func (m *model) findCustomerMap(epoch traffic.Epoch) *customerMap {
@@ -133,8 +146,10 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	e.flows = h.listFlows(epoch, s.direction)
 	// A pull of a pushed dimension may use the summary.
 	prefixCount, isMeasured := h.findCountedMap(epoch, s.isFromRows)
-	if isMeasured && s.dimension == traffic.Customer && !s.isPulled && !s.isFromRows && prefixCount != m.findCustomerMap(epoch).prefixCount {
-		if index := slices.IndexFunc(m.customerMaps, func(other *customerMap) bool { return other.prefixCount == prefixCount }); index > 0 {
+	if isMeasured && s.dimension == traffic.Customer && !s.isPulled && !s.isFromRows {
+		index := slices.IndexFunc(m.customerMaps, func(other *customerMap) bool { return other.prefixCount == prefixCount })
+		if index > 0 && (prefixCount != m.findCustomerMap(epoch).prefixCount || m.mayBeInMismatchedMinute(h, epoch)) {
+			e.mayBeSummed = m.mayBeRecordedBeforeMap(h, epoch, epoch, 0) || m.mayBeInMismatchedMinute(h, epoch) || m.hasRelays && slices.ContainsFunc(relayedRegions, h.wasInRegion)
 			e.staleMap = m.customerMaps[index]
 		}
 	}
@@ -144,15 +159,32 @@ func (m *model) describeEdgeEpoch(s selection, h *host, epoch traffic.Epoch, isS
 	e.isDue = e.isCountable && e.isRequired && isDelivered && (!s.isPulled || hasSamples)
 	// An edge sends a minute's rows an epoch after its last summary, and they are stored within another epoch.
 	if minuteEnd := epoch - epoch%minuteEpochCount + minuteEpochCount; s.isFromRows {
+		// The rows of a backlog follow its summaries, with the edge's one call in each epoch.
+		hasSamples = hasSamples && (h.connectedAt.Before(epoch.Start()) || m.now.Sub(h.connectedAt) >= recoveryTime+traffic.EpochDuration)
 		e.isDue = e.isDue && minuteEnd <= h.deliveredEpoch && h.startedAt.Before(epoch.Start()) && (hasSamples || h.hasLeft && h.deliveredEpoch == h.lastEpoch)
 	}
 	return e
 }
 
+// mayBeRecordedBeforeMap reports whether the shard of h may have lacked the map of an epoch from first to last until delay epochs after it.
+func (m *model) mayBeRecordedBeforeMap(h *host, first, last, delay traffic.Epoch) bool {
+	return slices.ContainsFunc(m.customerMaps[1:], func(customers *customerMap) bool {
+		return max(first, customers.firstEpoch) <= min(last, min(customers.copiedEpoch, traffic.EpochAt(m.now))-delay)
+	}) && (m.hasRestoredFirstShard || slices.Max(m.listOwnersOfHost(h)) > 0)
+}
+
+// mayBeInMismatchedMinute reports whether history may have epoch only in the sum of its minute, which has a later map
+// that the shard of h got after it had deleted the summaries.
+func (m *model) mayBeInMismatchedMinute(h *host, epoch traffic.Epoch) bool {
+	first := epoch - epoch%minuteEpochCount
+	last := first + minuteEpochCount - 1
+	return traffic.EpochAt(m.now)-first >= retentionEpochCount+tableSlackEpochCount &&
+		m.findCustomerMap(epoch) != m.findCustomerMap(last) && m.mayBeRecordedBeforeMap(h, epoch+1, last, retentionEpochCount)
+}
+
 // mayBeOutdated reports whether history may name a shard's edges as missing from epoch for good, since they had no customer map or
 // one that a restore has lost. The gap takes the whole minute if the epoch's own tables had expired by the copy.
 func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
-	const tableSlackEpochCount = 30
 	readsSamples := s.isPulled || s.isFromRows
 	isCopiedLate := func(customers *customerMap) bool {
 		first, last := epoch, epoch
@@ -160,11 +192,11 @@ func (m *model) mayBeOutdated(s selection, epoch traffic.Epoch) bool {
 			first = epoch - epoch%minuteEpochCount
 			last = first + minuteEpochCount - 1
 		}
-		return max(first, customers.firstEpoch) <= min(last, customers.copiedEpoch) && (customers == m.customerMaps[1] || readsSamples || len(m.blindSpans) > 0)
+		return max(first, customers.firstEpoch) <= min(last, customers.copiedEpoch) && (customers == m.customerMaps[1] || readsSamples || m.hasRestoredFirstShard)
 	}
 	hasUsedWrongMap := func(h *host) bool {
 		prefixCount, isMeasured := h.findCountedMap(epoch, readsSamples)
-		return isMeasured && prefixCount != m.findCustomerMap(epoch).prefixCount && (prefixCount == 0 || readsSamples || len(m.blindSpans) > 0)
+		return isMeasured && prefixCount != m.findCustomerMap(epoch).prefixCount && (prefixCount == 0 || readsSamples || m.hasRestoredFirstShard)
 	}
 	return s.dimension == traffic.Customer && (slices.ContainsFunc(m.customerMaps[1:], isCopiedLate) || slices.ContainsFunc(m.hosts, hasUsedWrongMap))
 }
@@ -228,6 +260,16 @@ func (m *model) isReassigned(e edgeEpoch, key string) bool {
 		}
 		return false
 	})
+}
+
+// hasLostAddresses reports whether the customer key, which may be none, has lost an address in a map after e.staleMap, up to that of e's epoch.
+func (m *model) hasLostAddresses(e edgeEpoch, key string) bool {
+	for index := slices.Index(m.customerMaps, e.staleMap) + 1; index < len(m.customerMaps) && m.customerMaps[index].firstEpoch <= e.epoch; index++ {
+		if m.customerMaps[index].takesAddressFrom(m.customerMaps[index-1], key) {
+			return true
+		}
+	}
+	return false
 }
 
 // countKey returns the true count of key, or of everything if key is empty.

@@ -355,7 +355,8 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	if result.Lower > expected || answer.DoesUpperAllowForGaps && result.Upper < expected || !answer.Partial && result.Estimate != math.Round(expected) {
 		return fmt.Errorf("%.0f in [%.0f, %.0f], expected %.0f", result.Estimate, result.Lower, result.Upper, expected)
 	}
-	due := filter(all, isDue)
+	// A late map lowers the share of a changed customer, and not that of the total.
+	due := filter(all, func(e edgeEpoch) bool { return e.isDue && !m.isReassigned(e, key) })
 	// No coordinator can know that a host which is still expected has no traffic, so it weighs as much as its last epoch.
 	var ended []edgeEpoch
 	for _, e := range all {

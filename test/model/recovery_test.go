@@ -147,7 +147,7 @@ func (w *world) loseShard(b *backup, survivor *testcluster.Node, areOthersErased
 	w.blindSpans = append(w.blindSpans, blindSpan{b.Shard, b.firstLostEpoch, never})
 	w.needsRepair, w.hasWrongGeneration = true, w.hasWrongGeneration || hasWrongClock(survivor)
 	if b.Shard == 0 {
-		w.isUnconfirmed, w.isFirstShardRepaired = true, false
+		w.isUnconfirmed, w.hasRestoredFirstShard, w.isFirstShardRepaired = true, true, false
 		w.lostAlertEpochs = append(w.lostAlertEpochs, epochRange{b.firstLostEpoch, traffic.EpochAt(time.Now())})
 	}
 	defer w.lockHosts()()

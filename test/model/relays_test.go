@@ -77,7 +77,7 @@ func TestEdgeThatARuleNamesLeavesItsBundle(t *testing.T) {
 }
 
 func (w *world) addRelays() {
-	w.steps = maps.Clone(steps)
+	w.steps, w.hasRelays = maps.Clone(steps), true
 	maps.Copy(w.steps, relaySteps)
 	for _, region := range relayedRegions {
 		for index := range 2 {

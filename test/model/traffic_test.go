@@ -63,6 +63,19 @@ type customerMap struct {
 	prefixCount int
 }
 
+// takesAddressFrom reports whether the customer key, which may be none, has an address in previous that it lacks in m.
+func (m *customerMap) takesAddressFrom(previous *customerMap, key string) bool {
+	addedRowCount := 0
+	for index, name := range m.names {
+		if previous.names[index] == key && name != key {
+			return true
+		}
+		addedRowCount += min(len(name), 1) - min(len(previous.names[index]), 1)
+	}
+	// The padding starts after the rows of the flows, and ends later in each map.
+	return key == "none" || key == customerNames[0] && addedRowCount > 0
+}
+
 // encodeCSV pads the map to prefixCount with addresses of the first customer, which every map therefore has.
 func (m *customerMap) encodeCSV() []byte {
 	text := []byte("prefix,customer\n")

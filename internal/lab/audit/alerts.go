@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -30,10 +31,12 @@ type Firing struct {
 	IsActive bool
 }
 
-// AlertReceiver records the posts to Alertmanager's API. It is safe for concurrent use.
+// AlertReceiver records the posts to Alertmanager's API, and lists the active alerts for a GET. It is safe for concurrent use.
 type AlertReceiver struct {
 	mutex   sync.Mutex
 	firings []Firing
+	// lastPosts has the latest post of each firing, by its ID.
+	lastPosts map[string]json.RawMessage
 }
 
 type postedAlert struct {
@@ -51,16 +54,47 @@ type postedAlert struct {
 }
 
 func (r *AlertReceiver) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	var alerts []postedAlert
-	if err := json.NewDecoder(request.Body).Decode(&alerts); err != nil {
+	var err error
+	if request.Method == http.MethodGet {
+		err = json.NewEncoder(response).Encode(r.listActivePosts())
+	} else {
+		err = r.recordPosts(request.Body)
+	}
+	if err != nil {
 		http.Error(response, err.Error(), http.StatusBadRequest)
-		return
+	}
+}
+
+func (r *AlertReceiver) listActivePosts() (posts []json.RawMessage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, f := range r.firings {
+		if f.IsActive {
+			posts = append(posts, r.lastPosts[f.ID])
+		}
+	}
+	return posts
+}
+
+func (r *AlertReceiver) recordPosts(body io.Reader) error {
+	var posts []json.RawMessage
+	if err := json.NewDecoder(body).Decode(&posts); err != nil {
+		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, posted := range alerts {
+	if r.lastPosts == nil {
+		r.lastPosts = map[string]json.RawMessage{}
+	}
+	for _, post := range posts {
+		var posted postedAlert
+		if err := json.Unmarshal(post, &posted); err != nil {
+			return err
+		}
+		r.lastPosts[posted.Annotations.ID] = post
 		r.recordAlert(posted)
 	}
+	return nil
 }
 
 func (r *AlertReceiver) recordAlert(posted postedAlert) {
