@@ -157,6 +157,7 @@ No second reader has checked these yet.
 | Change | Strictness |
 | --- | --- |
 | The Alertmanager of the model and of the fault tests answers a GET. It had refused it, so a restored shard could not resolve its lost alerts. | Stricter: a firing that a restore of shard 0 has erased must now resolve too. That found [a bug](bugs/r5-model-5-alert-of-a-later-generation.md). |
+| In `TestRealAlertmanagerLosesOnlyTheAlertsOfAnEarlierGeneration`, the successor posts a second time, as a live one does. | The same assertions. A successor that is silent for a minute is no longer protected, which that fix states as its cost. |
 | `checkShares` expects one value under a late map, within 0.1 as in 069217c1: the share without the customers who have lost addresses. | Stricter than the range above. A range remains only for an edge that lacks some epochs, may be in a bundle, or is on a shard that may have recorded the epoch before it got the map. Those answers have only a bound of what is omitted. |
 | An upper bound of the total has no room for a late map. | Stricter. [The product was wrong](bugs/r5-model-4-total-under-a-late-map.md). |
 | `mayBeOutdated` (T25) excuses a lost map only after a restore of shard 0, not of any shard. | Stricter |

@@ -29,9 +29,11 @@ func TestRealAlertmanagerLosesOnlyTheAlertsOfAnEarlierGeneration(t *testing.T) {
 	startSender(alert.Sender{ClusterID: "a"}, "1")
 	startSender(alert.Sender{ClusterID: "b"}, "2")
 	startSender(alert.Sender{ClusterID: "a", Shard: 1}, "3")
-	startSender(alert.Sender{ClusterID: "a", Generation: 10}, "4")
+	successor := startSender(alert.Sender{ClusterID: "a", Generation: 10}, "4")
 	restored := startSender(alert.Sender{ClusterID: "a", Generation: 9}, "5")
-	restored.elapsed = -time.Second
+	// A live sender repeats its posts every 30 s.
+	successor.elapsed, restored.elapsed = -85*time.Second, -time.Second
+	testkit.RequireNoError(t, successor.step())
 	testkit.RequireNoError(t, restored.step())
 	var active []struct{ Labels struct{ Key string } }
 	testkit.RequireNoError(t, apitest.GetJSON(url+"/api/v2/alerts", &active))
