@@ -27,7 +27,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | limits-9, the rest | An interface can count under the name of an earlier one with the same hash. | `TestKnownBugInterfaceTakesTheNameOfAnEarlierRunsWithItsHash` | [Fixed once one run has seen both](bugs/r5-limits-9-interfaces-with-one-hash.md). |
 | J1, the rest | A damaged data directory that has never reached its cluster can deliver its counts to another. | `TestKnownBugDirectoryWithoutOwnerThatWasNeverAnsweredTakesAnyCredential` | [Fixed while either file or a receipt remains](bugs/r5-core-9-spool-without-an-owner.md). |
 | K58, the rest | `restore` accepts the backup of version 0.3 of another cluster that had the same addresses. | `TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress` | [It now compares the addresses](bugs/r5-D51-K58-earlier-clients-and-backups.md). The file has nothing else that a stopped coordinator knows. |
-| K53 | If most clocks of a shard were ahead, counts stay in future epochs, and changes wait for those. | Scenarios `future-summary-stays-on-its-shard` and `limit-future-summary-postpones-a-removal` | [They no longer block a move](bugs/future-summary-blocks-moves.md). Withdrawing them could delete acknowledged data. |
+| K53, the rest | If most clocks of a shard were ahead, changes wait for its future epochs, whose counts are unmarked if their edge is then down. | Scenario `limit-future-summary-postpones-a-removal` shows the wait. None shows the counts. | [A running edge now marks them](bugs/r5-K53-repeated-epochs.md). Withdrawing them could delete acknowledged data. |
 
 ## Wrong or missed alerts
 
@@ -37,8 +37,6 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | K33 | An alert clears if its flood moves to a missing edge. | `TestExpectedFailureAlertClearsWhileItsFloodIsOnAMissingEdge` | [The summaries equal those of a flood that has ended](bugs/K33-flood-on-missing-edge.md). |
 | D45 | A `window` rule can miss a short burst that is spread over edges, and pulses can satisfy its `for`. | `TestKnownBugSpreadBurstFiresNothing`; `TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing`; `TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps` | [Constant reports](bugs/K35-pulses-satisfy-for.md) found the bursts, and displaced other alerts. |
 | D46, the rest | A flood whose counts arrive over 30 minutes late can give an error in place of an alert. | `TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour` | [Sample rows now serve until then](bugs/r5-D46-late-flood-beyond-a-pull.md). Later ones were rejected by calculation. |
-| D44, alerts-23 | After a restore, a flood can fire the rules of its edge's former region. | `TestKnownBugSpooledFloodFiresForTheRegionOfTheBackup` | No fix was tried. It needs a backdated update, and late alerts held until the confirmation. |
-| D43 | After a restore has lost a customer map, the flood of a customer that only it had can fire no alert. | `TestKnownBugFloodUnderALostMapFiresForNoCustomerOrTheWrongOne` | [Such reports are ignored](bugs/testmerge-4-alert-names-wrong-customer.md). The test's wrong customer needs a renumbering, which nothing does any more. |
 | K29, the rest | In a fleet that always lacks edges, a key whose few edges were down for days has a baseline of 0, and fires on its return. | `TestKnownBugLongOutageWithinTheUsualGapsGivesABaselineOfZero` | [Larger outages are fixed](bugs/r5-alerts-11-baseline-coverage.md). History does not know a key's edges. |
 | D48, J29 | A signature can call a flood of full-size TCP segments ordinary, and a filter rule can miss part of a flood. | `TestLimitFloodOfFullSegmentsOnAWrappedRangeHasNoRule`, `TestLimitRuleThatNeedsALengthMissesMergedSegments` and their neighbors | [A second draw for each alert](bugs/testfilters-1-2-3-port-test.md) was rejected. |
 

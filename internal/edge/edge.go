@@ -155,6 +155,8 @@ type edge struct {
 	mayHaveLostAmendments atomic.Bool
 	// activationChanges is signaled when a configuration shows a further recovery.
 	activationChanges chan struct{}
+	// repeatedEpochs has those that amendRepeatedEpochs has yet to take.
+	repeatedEpochs chan traffic.EpochSpans
 
 	// controllerMutex protects the inputs' controllers, which the uplink's goroutines give plans to.
 	controllerMutex sync.Mutex
@@ -269,6 +271,8 @@ func Run(ctx context.Context, config Config, input meter.Input) error {
 	if e.Amender != nil {
 		workers.Go(func() { e.sendAmendments(workerContext) })
 	}
+	e.repeatedEpochs = make(chan traffic.EpochSpans, 1)
+	workers.Go(func() { e.amendRepeatedEpochs(workerContext) })
 	workers.Go(func() { e.declareLabels(workerContext) })
 	workers.Go(e.storeClocks)
 	defer close(e.clockWrites)

@@ -119,6 +119,7 @@ func (e *edge) runEpochs(ctx context.Context) {
 		current = openEpoch{epoch, missingReason, wall, monotonic}
 		// An early schedule lets the next epoch start on time even if this goroutine wakes late.
 		e.scheduleEpoch(epoch + 1)
+		e.noteRepeatedEpoch(current)
 	}
 }
 

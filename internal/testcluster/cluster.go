@@ -51,6 +51,7 @@ type Cluster struct {
 	relays       []*Relay
 	// isolatedShards is indexed by shard number.
 	isolatedShards map[int]bool
+	syncLimit      syncLimit
 }
 
 // Start creates a cluster with an empty roster, and returns once all its shards have had time to register.

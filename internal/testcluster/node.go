@@ -74,7 +74,7 @@ func (n *Node) Start() {
 		Now:        n.ReadClock,
 		Listen:     n.cluster.network.Listen,
 		Dial:       n.cluster.network.newDialer(n.endpoint),
-		FileSystem: sizedFS{stallingFS{n.fileSystem, &n.syncResumeTime}, &n.diskUsage},
+		FileSystem: sizedFS{stallingFS{n.fileSystem, &n.syncResumeTime, &n.cluster.syncLimit}, &n.diskUsage},
 	}
 	go func() { done <- coordinator.Run(ctx, config, options) }()
 }

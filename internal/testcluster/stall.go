@@ -16,18 +16,20 @@ func (n *Node) StallSyncs(duration time.Duration) {
 type stallingFS struct {
 	vfs.FS
 	resumeTime *atomic.Int64
+	limit      *syncLimit
 }
 
 type stallingFile struct {
 	vfs.File
 	resumeTime *atomic.Int64
+	limit      *syncLimit
 }
 
 func (f stallingFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return stallingFile{file, f.resumeTime}, nil
+	return stallingFile{file, f.resumeTime, f.limit}, nil
 }
 
 func (f stallingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -40,5 +42,6 @@ func (f stallingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 
 func (f stallingFile) SyncData() error {
 	time.Sleep(time.Until(time.Unix(0, f.resumeTime.Load())))
+	f.limit.admitSync()
 	return f.File.SyncData()
 }

@@ -1,6 +1,7 @@
 package procedures
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,9 +52,9 @@ func formatPeriod(start time.Time, length time.Duration) string {
 }
 
 // startAgedWorld returns a cluster with an hour that only the archive has, whose edges were removed, and with recent data of every kind.
-func startAgedWorld(t *testing.T) *world {
+func startAgedWorld(t *testing.T, memberCount int) *world {
 	w := &world{t: t, hosts: map[string]*testcluster.Host{}, Cluster: testcluster.Start(t, testcluster.Options{
-		ShardCount: 2, Retention: time.Minute, EditConfig: func(config *coordinator.Config) { config.ReportRetentionDays = 3 },
+		ShardCount: 2, MemberCount: memberCount, Retention: time.Minute, EditConfig: func(config *coordinator.Config) { config.ReportRetentionDays = 3 },
 	})}
 	ctx, oldHour := t.Context(), time.Now().Truncate(time.Hour)
 	must(w.Admin().SetCustomers(ctx, []byte("192.0.2.0/31,acme\n")))
@@ -97,14 +98,17 @@ func startAgedWorld(t *testing.T) *world {
 		w.queries = append(w.queries, parameters+formatPeriod(recentMinute, time.Minute))
 	}
 	w.expected = w.describeState()
+	for _, parameters := range w.queries {
+		if text := w.expected[parameters]; !strings.HasPrefix(text, "partial false") || strings.Contains(text, "total 0:") {
+			t.Fatalf("%s is %s, expected a complete answer with traffic", parameters, text)
+		}
+	}
 	return w
 }
 
 func (w *world) startShards() {
 	for shard := range w.Shards {
-		if !w.Shards[shard][0].IsRunning() {
-			w.StartShard(shard)
-		}
+		w.StartShard(shard)
 	}
 	time.Sleep(5 * time.Second)
 }
@@ -161,29 +165,69 @@ func (w *world) expectNoWrongAnswer(step string) {
 	}
 }
 
-// runSteps cuts the power of every coordinator after each of steps, each of which is repeated until it succeeds.
-func (w *world) runSteps(procedure string, steps ...func() error) {
+// runStep repeats step until it succeeds, and then cuts the power of every coordinator. step may start and stop them.
+func (w *world) runStep(name string, step func() error) {
 	w.t.Helper()
-	for index, step := range steps {
-		testkit.WaitUntil(w.t, step)
-		for shard := range w.Shards {
-			if w.Shards[shard][0].IsRunning() {
-				w.CutShardPower(shard)
-			}
-		}
+	testkit.WaitUntil(w.t, step)
+	w.runCommand(name, func() error { return nil })
+}
+
+// maxInterruptionCount exceeds the attempts that any command needs.
+const maxInterruptionCount = 100
+
+// runCommand repeats command until it succeeds uninterrupted. It cuts the power of every coordinator after ever more of their syncs,
+// and after the success. Each number is used twice, since a repetition may omit the writes that an earlier attempt has made.
+func (w *world) runCommand(name string, command func() error) {
+	w.t.Helper()
+	for attempt := range maxInterruptionCount {
+		syncCount := 1 + attempt/2
+		isInterrupted, err := w.InterruptAfterSyncs(syncCount, command)
 		w.startShards()
-		w.expectNoWrongAnswer(fmt.Sprintf("step %d of %q", index+1, procedure))
+		if w.expectNoWrongAnswer(fmt.Sprintf("%d syncs of attempt %d to %s", syncCount, attempt+1, name)); !isInterrupted && err == nil {
+			w.t.Logf("%s: %d interruptions", name, attempt)
+			return
+		} else if attempt == maxInterruptionCount-1 {
+			w.t.Fatalf("the last attempt to %s has failed: %v", name, err)
+		}
 	}
+}
+
+// recoverShards runs replaceData, the activation and the confirmation.
+func (w *world) recoverShards(procedure string, replaceData func() error) {
+	w.t.Helper()
+	w.runStep(procedure, replaceData)
+	w.runCommand(procedure+", and activate", func() error { return w.Activate(len(w.Shards)) })
+	w.runCommand(procedure+", and confirm", func() error {
+		_, err := w.Admin().ConfirmRosterWithOptions(w.t.Context(), api.ConfirmationOptions{IsNothingLost: true, IgnoresUnknown: true})
+		return err
+	})
+}
+
+// runRecovery is recoverShards for a procedure that loses nothing.
+func (w *world) runRecovery(procedure string, replaceData func() error) {
+	w.t.Helper()
+	w.recoverShards(procedure, replaceData)
 	w.expectUnchanged(procedure)
 }
 
-// runRecovery is runSteps for replaceData, the activation and the confirmation.
-func (w *world) runRecovery(procedure string, replaceData func() error) {
+// replaceAuthority follows the manual, and requires that every edge reports afterwards.
+func (w *world) replaceAuthority() {
 	w.t.Helper()
-	w.runSteps(procedure, replaceData, func() error { return w.Activate(len(w.Shards)) }, func() error {
-		_, err := w.Admin().ConfirmRosterWithOptions(w.t.Context(), api.ConfirmationOptions{IsNothingLost: true})
-		return err
+	authority := w.CreateAuthority()
+	w.runStep("install a new authority", func() error {
+		w.InstallAuthority(authority)
+		return nil
 	})
+	w.expectUnchanged("replace the authority")
+	w.expectCompleteEpoch()
+}
+
+func (w *world) expectCompleteEpoch() {
+	w.t.Helper()
+	time.Sleep(30 * time.Second)
+	if answer := w.query("dimension=dst_port"); answer.Partial || answer.Coverage.CoveredCount != len(w.hosts) {
+		w.t.Fatalf("the newest epoch has the coverage %+v, expected all %d edges", answer.Coverage, len(w.hosts))
+	}
 }
 
 // restoreShards restores backups, after the shards have acknowledged further summaries.
@@ -207,13 +251,9 @@ func TestProceduresChangeNoAnswerOrListing(t *testing.T) {
 		t.Skip("history records 33 days, which takes minutes under the race detector")
 	}
 	testcluster.Run(t, func(t *testing.T) {
-		w := startAgedWorld(t)
-		for _, parameters := range w.queries {
-			if text := w.expected[parameters]; !strings.HasPrefix(text, "partial false") || strings.Contains(text, "total 0:") {
-				t.Fatalf("%s is %s, expected a complete answer with traffic", parameters, text)
-			}
-		}
-		w.runSteps("restart", func() error { return nil })
+		w := startAgedWorld(t, 1)
+		w.runStep("restart", func() error { return nil })
+		w.expectUnchanged("restart")
 		w.restoreShards("restore shard 1", w.takeBackup(1))
 		w.restoreShards("restore shard 0", w.takeBackup(0))
 		for shard := range 2 {
@@ -231,15 +271,72 @@ func TestProceduresChangeNoAnswerOrListing(t *testing.T) {
 		w.expected = w.describeState()
 		w.restoreShards("restore every shard", backups...)
 
-		w.runSteps("add a shard, and move a region there and back", func() error {
+		w.runStep("add a shard", func() error {
 			w.AddShard()
 			return nil
-		}, func() error {
-			_, err := w.Admin().MoveRegions(t.Context(), []string{"sin"}, 2)
-			return err
-		}, func() error {
-			_, err := w.Admin().MoveRegions(t.Context(), []string{"sin"}, 1)
-			return err
 		})
+		for _, shard := range []int{2, 1} {
+			w.runCommand(fmt.Sprint("move a region to shard ", shard), func() error {
+				_, err := w.Admin().MoveRegions(t.Context(), []string{"sin"}, shard)
+				return err
+			})
+		}
+		w.expectUnchanged("move a region there and back")
+
+		backup := w.takeBackup(0)
+		w.replaceAuthority()
+		w.restoreShards("restore shard 0 from before the new authority", backup)
+
+		// An empty shard has lost its history, so its answers may be marked for good. The catalog outlasts both.
+		w.runRecovery("empty the shard that has none of those epochs", func() error { return w.Shards[2][0].CreateEmpty(0) })
+		for shard := range 2 {
+			procedure := fmt.Sprint("empty shard ", shard)
+			w.recoverShards(procedure, func() error { return w.Shards[shard][0].CreateEmpty(2) })
+			w.expectCompleteEpoch()
+			w.expectNoWrongAnswer(procedure)
+			w.expectListingsUnchanged(procedure)
+		}
+	})
+}
+
+func (w *world) expectListingsUnchanged(procedure string) {
+	w.t.Helper()
+	for name, actual := range w.describeState() {
+		if !slices.Contains(w.queries, name) && actual != w.expected[name] {
+			w.t.Errorf("after %q, %s is\n%s\nexpected\n%s", procedure, name, actual, w.expected[name])
+		}
+	}
+}
+
+// In the end no coordinator of the first shard has its original disk.
+func TestReplacementsChangeNoAnswerOrListing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("history records 33 days, which takes minutes under the race detector")
+	}
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w := startAgedWorld(t, 3)
+		for syncCount, isInterrupted := 0, true; isInterrupted; syncCount++ {
+			n := w.Shards[0][syncCount%len(w.Shards[0])]
+			procedure := fmt.Sprintf("replace %s, with a power loss after %d syncs", n.Config.Name, syncCount)
+			checkHealth := func() error {
+				health, err := n.Client.ReadMachineHealth(t.Context(), n.Config.Name)
+				return cmp.Or(err, health.CheckMembers())
+			}
+			n.EraseDisk()
+			n.Start()
+			isInterrupted, _ = w.InterruptAfterSyncs(syncCount, func() error {
+				for deadline := time.Now().Add(10 * time.Second); checkHealth() != nil && time.Now().Before(deadline); {
+					time.Sleep(50 * time.Millisecond)
+				}
+				return nil
+			})
+			w.startShards()
+			w.expectNoWrongAnswer(procedure)
+			testkit.WaitUntil(t, checkHealth)
+			w.expectUnchanged(procedure)
+			t.Log(procedure)
+		}
+		w.replaceAuthority()
 	})
 }
