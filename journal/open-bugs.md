@@ -13,7 +13,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | J8 | A restore can lose the last sample rows of a host that has left. | Scenario `limit-restore-loses-hinted-rows` | No fix was tried: [no other copy exists](bugs/r5-K11-J8-last-sample-rows.md). |
 | core-2, the rest | The totals of interfaces are dropped under a very small `summary_bytes`, and for thousands of interfaces late in a long outage. | `TestInterfacesOutrankTablesWithinTheByteLimit`; `TestExactTotalsOutlastTablesButDisplaceNoEpoch` | [They now outrank the tables](bugs/r5-core-2-byte-limit-drops-interfaces.md). |
 | D39, the rest | A shard that learns late of an edge's change of region loses the former region's history for that period. | `TestKnownBugLateMoveLeavesOutTheFormerRegion` | [The new region's is now kept](bugs/r5-D39-late-change-of-region.md). An edge cannot be subtracted from a stored sum. |
-| K43, the rest | A shard that lacks the CPU or the disk for history for over a day loses the counts that waited. | `TestKnownBugSummariesThatAreDeferredForOverADayAreLost` | [No finite spool outlasts a lasting overload](bugs/r5-leads-8-full-disk.md). `status` now shows the deferral. |
+| K43, the rest | A shard that lacks the CPU or the disk for history for over a day loses the counts that waited. | `TestShardWithFullDisksDefersSummariesAndLosesNone` shows the deferral. None shows the loss. | [No finite spool outlasts a lasting overload](bugs/r5-leads-8-full-disk.md). `status` now shows the deferral. |
 
 ## Wrong answers
 

@@ -53,33 +53,6 @@ func TestShardWithFullDisksDefersSummariesAndLosesNone(t *testing.T) {
 	})
 }
 
-// The shard is stopped during the day, in which it would only defer each summary.
-func TestKnownBugSummariesThatAreDeferredForOverADayAreLost(t *testing.T) {
-	testkit.SkipUnlessSlowTier(t, "runs for a day of virtual time")
-	testcluster.Run(t, func(t *testing.T) {
-		const totalBytes = 100 << 30
-		c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Retention: time.Minute})
-		host, node := c.NewHost("edge-1"), c.Shards[0][0]
-		testkit.RequireNoError(t, host.Enroll(api.NewEdge{Region: "fra"}))
-		host.Start()
-		time.Sleep(time.Minute)
-		node.SetFreeSpace(1<<20, totalBytes)
-		start := time.Now().Truncate(time.Minute).Add(time.Minute)
-		time.Sleep(3 * time.Minute)
-		host.SetCutOff(true)
-		c.StopShard(0)
-		time.Sleep(24*time.Hour + 10*time.Minute)
-		node.SetFreeSpace(totalBytes, totalBytes)
-		c.StartShard(0)
-		host.SetCutOff(false)
-		time.Sleep(10 * time.Minute)
-		answer, err := c.Admin().Query(t.Context(), query.Request{Dimension: traffic.DstPort, Start: start, End: start.Add(time.Minute)})
-		if err != nil || !answer.Partial || answer.Total != 0 {
-			t.Errorf("the deferred minute is %+v, %v; if it has counts, the bug is gone", answer, err)
-		}
-	})
-}
-
 // Other data has filled the disks. The backlog of an outage is small beside their free space, so none of it waits.
 func TestSmallBacklogIsNotDeferredOnNearlyFullDisks(t *testing.T) {
 	if testing.Short() {

@@ -29,6 +29,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/setup/configfile"
 	"github.com/rivermark/sketchmon/internal/setup/credential"
 	"github.com/rivermark/sketchmon/internal/setup/provision"
+	"github.com/rivermark/sketchmon/internal/stats/pull"
 	"github.com/rivermark/sketchmon/internal/stats/query"
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
@@ -243,6 +244,10 @@ func (n *testNode) expectRecordedAnswers(path string) {
 		// The samples of a recorded pull were in the memory of the edges.
 		if recorded := (query.Answer{}); json.Unmarshal(lines.Bytes(), &recorded) == nil && recorded.IsPulled {
 			expected = describeAnswer([]byte(notStored))
+		}
+		// The edge that the recorded rows lack has no summary, which an answer from rows now states.
+		if strings.Contains(request, "source=rows") {
+			expected = strings.ReplaceAll(expected, string(pull.ReasonNotRetained), "no_summary")
 		}
 		if actual != expected {
 			t.Errorf("%s is\n%s\nexpected\n%s", request, actual, expected)

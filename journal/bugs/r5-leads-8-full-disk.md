@@ -16,4 +16,4 @@
 
 **Cost.** Live answers are partial while summaries are deferred. An overload that lasts longer than the edges' spools still loses epochs, which are then named as missing.
 
-**The rest has no fix.** While summaries arrive faster than the shard can store or record them, the backlog grows without limit, and both its disk and the edges' spools are finite. A longer spool only moves the time of the loss. Rounding history further saves at most a third of the work. `status` now shows the deferral, which leaves the operator that day. `TestKnownBugSummariesThatAreDeferredForOverADayAreLost` shows the loss.
+**The rest has no fix.** While summaries arrive faster than the shard can store or record them, the backlog grows without limit, and both its disk and the edges' spools are finite. A longer spool only moves the time of the loss. Rounding history further saves at most a third of the work. `status` now shows the deferral, which leaves the operator that day. No test shows the loss. One did so by stopping the shard for that day, and was deleted when a stopped shard began to take three days of summaries.

@@ -15,3 +15,5 @@
 **Tests.** `TestCustomerTokenReadsNoOtherTrafficUnderALateMap`, `TestLateMapLeavesTheBoundsAndTheShareOfAnUnchangedCustomer`.
 
 **Cost.** 16 bytes in each scope in memory, and stored fields only in a table with a late map. A program that ignores `upper_unknown` sees only `partial`, as for a missing edge.
+
+In three alternating runs against 069217c1, with all other changes since then, 18 of 20 benchmarks of queries had overlapping ranges. The top 10 ports across shards took 850 to 949 µs against 721 to 822, and 362 to 505 against 288 to 349 when cached.

@@ -180,8 +180,8 @@ func TestBillOfFlowsBoundsTheWireTime(t *testing.T) {
 			return answer
 		}
 		time.Sleep(time.Until(end.Add(15 * time.Second)))
-		if answer := export(start, end); !answer.Partial {
-			t.Errorf("the bill is %+v before the delay has passed, expected a partial one", answer)
+		if answer := export(start, end); !answer.Partial || !answer.Coverage.IsLoadUnknown {
+			t.Errorf("the bill is %+v before the delay has passed, expected a partial one with an unknown load", answer)
 		}
 		time.Sleep(4 * time.Minute)
 		for index, expected := range []float64{180_000, 5_170_000} {

@@ -31,6 +31,9 @@ func TestLateMapLeavesTheBoundsAndTheShareOfAnUnchangedCustomer(t *testing.T) {
 		if result := answer.Results[0]; answer.Partial || result.Upper != 0 {
 			t.Errorf("cask has %+v with partial=%t, expected a complete and exact 0", result, answer.Partial)
 		}
+		if ranking := w.query("dimension=customer&region=ams" + period); !ranking.MayOmitKeys || ranking.MaxOmittedEstimate == 0 {
+			t.Errorf("the ranking is %+v, expected that it may omit the keys of bolt", ranking)
+		}
 		readShare := func(parameters string) float64 { return w.query(parameters + period).Coverage.EstimatedTrafficShare }
 		// Only the stopped edge is missing from the answers about cask and about ports.
 		expected := readShare("dimension=dst_port")

@@ -52,7 +52,7 @@ func TestNoWrongNameCountsZero(t *testing.T) {
 		period := formatPeriod(end.Add(-5*time.Minute), end)
 		reads := []url.Values{
 			{"dimension": {"edge+interface"}, "key": {"fra-1+xe-0"}}, {"dimension": {"dst_port"}, "key": {"443"}, "edge": {"fra-1"}, "interface": {"eth0,xe-0"}},
-			{"dimension": {"label.provder"}, "key": {"none"}}, {"dimension": {"dst_port"}, "key": {"443"}, "label": {"provder=none"}},
+			{"dimension": {"dst_port"}, "key": {"443"}, "label": {"provder=none"}},
 		}
 		for part, names := range wrongNames {
 			for _, wrong := range append(names[1:], strings.Repeat("x", 100_000)) {

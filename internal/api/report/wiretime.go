@@ -71,6 +71,8 @@ func boundWireTime(ctx context.Context, backend api.Backend, request query.Reque
 		}
 		answer.Partial, answer.Coverage = true, outer.Coverage
 	}
+	// The flows that have yet to be exported are in no share, so no minimum coverage may accept the bill.
+	answer.Coverage.IsLoadUnknown = answer.Coverage.IsLoadUnknown || outer.End.Before(answer.End.Add(delay))
 	return nil
 }
 

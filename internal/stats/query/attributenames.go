@@ -43,7 +43,11 @@ func (r *Request) ScanNames(yield func(Name) bool) {
 	for index := 0; index < len(r.Keys) && r.Grouping != "" && !r.IsTotalOnly; index++ {
 		names = r.appendKeyNames(names, r.Keys[index])
 	}
-	attributes := r.Grouping.ListAttributes()
+	// A count names its values, and one of the value none is true of a label that nothing has yet.
+	var attributes []string
+	if len(r.Keys) == 0 {
+		attributes = r.Grouping.ListAttributes()
+	}
 	for _, label := range slices.Sorted(maps.Keys(r.Labels)) {
 		attributes = append(attributes, traffic.LabelAttributePrefix+label)
 	}

@@ -190,6 +190,9 @@ func (e *Engine) answerPlan(ctx context.Context, p *plan, request *Request) (_ *
 	isUpperUnknown := request.IsRestricted && e.restrictBounds(p, ranking.Rows)
 	answer.Coverage.IsLoadUnknown = answer.Coverage.IsLoadUnknown || isUpperUnknown // A percentile then takes the step as a gap.
 	answer.Partial = answer.Coverage.IsPartial()
+	if len(p.Keys) == 0 && !p.isAlert && !request.IsRestricted && len(e.Catalog.CustomerIDs) == 0 {
+		answer.markReassignedKeys(listReplies(parts))
+	}
 	targets := e.findTargets(p, p.Scope, listReplies(parts))
 	answer.Target = targets.scope
 	answer.Results = e.buildResults(p, ranking.Ranking, targets)

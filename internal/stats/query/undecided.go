@@ -2,10 +2,12 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
+	"github.com/rivermark/sketchmon/internal/stats/coverage"
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -71,6 +73,20 @@ func (e *Engine) restrictBounds(p *plan, rows []aggregate.Row) bool {
 
 // IsScopeTotal reports whether r asks only for the total of all keys, which includes those that a late customer map omits.
 func (r *Request) IsScopeTotal() bool { return r.IsTotalOnly && len(r.Filters) == 0 && !r.IsRestricted }
+
+// markReassignedKeys states that a, a ranking of all customers from replies, may lack the keys that a late customer map has left out.
+func (a *Answer) markReassignedKeys(replies []*ShardReply) {
+	measure, reassigned := coverage.PacketsIndex, 0.0
+	if a.Measure == traffic.Bytes {
+		measure = coverage.BytesIndex
+	}
+	for _, reply := range replies {
+		reassigned += reply.Coverage.Traffic[measure].Reassigned
+	}
+	if reassigned > 0 {
+		a.MayOmitKeys, a.MaxOmittedEstimate = true, max(a.MaxOmittedEstimate, math.Ceil(reassigned))
+	}
+}
 
 // ListCountedCustomers returns the customers to which the keys or the filter of r confine it, or nil.
 func (r *Request) ListCountedCustomers(customers *customer.Map) (ids []uint32) {
