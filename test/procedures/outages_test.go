@@ -99,6 +99,9 @@ func TestCutOffEdgeCountsUnderTheMapThatItGetsLate(t *testing.T) {
 				if err == nil && !answer.Partial {
 					t.Errorf("%s gives %s the complete results %+v", source, name, answer.Results)
 				}
+				if source == "pull=true" && !restarts && (err != nil || answer.Coverage.Missing[0].Reason != traffic.ReasonConfigurationMismatch) {
+					t.Errorf("the pull gives %+v and the error %v, expected an edge with %s", answer, err, traffic.ReasonConfigurationMismatch)
+				}
 			}
 		}
 	})

@@ -54,7 +54,9 @@ func selectEpochs(epochs []*samples.Epoch, query *pull.Query, excluded pull.Epoc
 			epochs[index] = nil
 		case epoch == nil:
 			omit(index, pull.ReasonNotRetained)
-		case epoch.Unobserved&fields != 0 || epoch.RecountedDigest != 0 && fields.Contains(traffic.Customer):
+		case epoch.RecountedDigest != 0 && fields.Contains(traffic.Customer):
+			omit(index, traffic.ReasonConfigurationMismatch)
+		case epoch.Unobserved&fields != 0:
 			omit(index, pull.ReasonNotObserved)
 		default:
 			reply.Digest += cmp.Or(epoch.RecountedDigest, epoch.Digest)

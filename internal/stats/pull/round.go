@@ -267,7 +267,9 @@ func (e *edgeState) acceptReply(reply *querypb.PullReply) {
 }
 
 // replyReasons are those that an edge or a transport can state.
-var replyReasons = []traffic.Reason{ReasonUnsupported, ReasonUnreachable, ReasonTimeout, ReasonLimited, ReasonNotRetained, ReasonNotObserved}
+var replyReasons = []traffic.Reason{
+	ReasonUnsupported, ReasonUnreachable, ReasonTimeout, ReasonLimited, ReasonNotRetained, ReasonNotObserved, traffic.ReasonConfigurationMismatch,
+}
 
 // ReadReason returns why reply does not count what was requested.
 func ReadReason(reply *querypb.PullReply) traffic.Reason {
