@@ -125,6 +125,21 @@ func TestRecountEqualsACountUnderTheSchema(t *testing.T) {
 	}
 }
 
+func TestUndecidedFlowRaisesTheBoundsByEachSampledPacket(t *testing.T) {
+	const sampledCount, exporterRate = 2000, 16
+	counted := countEpoch(t, newSchema(traffic.SketchKeyed, nil), nil, 0, func(recorder *meter.Recorder) {
+		recorder.MaxDelaySeconds, recorder.ExporterRate = 60, exporterRate
+		recorder.PacketCount, recorder.ByteCount = sampledCount*exporterRate, 100*sampledCount*exporterRate
+		header := packet.Header{SrcPrefix: traffic.IPv4Base, Protocol: 7, Destination: traffic.AddressFrom(netip.MustParseAddr("192.0.2.5"))}
+		recorder.AddHeader(&header, sampledCount*exporterRate, recorder.ByteCount)
+	})
+	customers := parseMap(t)
+	record := EncodeRecord(counted.sealed, counted.sources, noLimit, false, rand.New(rand.NewPCG(1, 1)))
+	if actual := resealEpoch(t, counted, record, newSchema(traffic.SketchKeyed, customers), customers); actual.AmbiguousSamples != sampledCount || actual.HasLoss() {
+		t.Errorf("%d of %d lost samples are ambiguous, expected %d of %[3]d", actual.AmbiguousSamples, actual.LostSamples, sampledCount)
+	}
+}
+
 // The mean is compared within 5 standard errors, which an unbiased one exceeds for 1 seed in a million.
 func TestThinnedRecountFitsAndIsUnbiased(t *testing.T) {
 	const drawCount, byteLimit = 100, 8 << 10

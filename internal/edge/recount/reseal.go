@@ -88,8 +88,9 @@ func countSamples(measurement *sketch.Measurement, reader *recordReader, custome
 		var ids [1]uint32
 		// As on the packet path, a sample whose customer is undecided counts as none, and raises the upper bounds.
 		if customers.LookupBatch([]traffic.Address{key.address}, func(int) (uint32, uint16) { return key.port, key.protocol }, ids[:]) > 0 {
-			measurement.LostSamples += uint64(len(group))
-			measurement.AmbiguousSamples += uint64(len(group))
+			sampleCount := countSampledPackets(group, &measurement.Totals)
+			measurement.LostSamples += sampleCount
+			measurement.AmbiguousSamples += sampleCount
 		}
 		for _, own := range group {
 			if batch.Append(own.prefix, ids[0], key.port, own.packetCount, own.byteCount) {
@@ -100,4 +101,15 @@ func countSamples(measurement *sketch.Measurement, reader *recordReader, custome
 	}
 	set.Add(batch)
 	measurement.Statistics, measurement.Tables = set.Statistics(), set.Tables()
+}
+
+// countSampledPackets returns how many samples a bound must allow for group. A flow has one for each packet that its exporter sampled.
+func countSampledPackets(group []origin, totals *sketch.Totals) (sampleCount uint64) {
+	if totals.MaxDelaySeconds == 0 {
+		return uint64(len(group))
+	}
+	for _, flow := range group {
+		sampleCount += (uint64(flow.packetCount)-1)/uint64(totals.ExporterRate) + 1
+	}
+	return sampleCount
 }
