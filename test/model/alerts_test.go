@@ -156,9 +156,14 @@ func (c *alertChecker) checkFinalState() {
 	}
 }
 
-// mayHaveLostRegion reports whether e is in a blind span, and its host has had an update. The cluster may then have another region for it.
+// mayHaveLostRegion reports whether the cluster may have another region for e, which must be in a blind span. The last
+// update before the confirmation applies to the whole span, unless it follows a move.
 func (c *alertChecker) mayHaveLostRegion(e edgeEpoch) bool {
+	region := e.host.findAssignment(e.epoch).region
+	hasMoved := slices.ContainsFunc(e.host.assignments, func(a assignment) bool { return len(c.moveTargets[a.region]) > 0 })
 	return len(e.host.assignments) > 1 && slices.ContainsFunc(c.blindSpans, func(span blindSpan) bool {
-		return span.shard == 0 && span.first <= e.epoch && e.epoch <= span.last
+		return span.shard == 0 && span.first <= e.epoch && e.epoch <= span.last && (hasMoved || slices.ContainsFunc(e.host.assignments, func(a assignment) bool {
+			return a.firstEpoch > e.epoch && a.region != region
+		}))
 	})
 }

@@ -135,10 +135,18 @@ func (w *world) assignHost(h *host, edit func(*assignment, *api.EdgeUpdate)) boo
 	}
 	w.requireNoError(err)
 	latestEpoch := max(next.firstEpoch, traffic.EpochAt(time.Now())+1)
-	if actual := updated[0].FirstEpoch; actual < next.firstEpoch || actual > latestEpoch {
-		w.requireNoError(fmt.Errorf("the update applies from epoch %d, expected %d to %d", actual, next.firstEpoch, latestEpoch))
+	actual, earliestEpoch := updated[0].FirstEpoch, next.firstEpoch
+	if w.isUnconfirmed && update.Region != "" {
+		earliestEpoch = min(earliestEpoch, w.findOpenSpanStart())
 	}
-	next.firstEpoch = updated[0].FirstEpoch
+	if actual < earliestEpoch || actual > latestEpoch {
+		w.requireNoError(fmt.Errorf("the update applies from epoch %d, expected %d to %d", actual, earliestEpoch, latestEpoch))
+	}
+	// The cluster takes it for a repetition. The truth keeps its date, so the earlier epochs must stay marked, even if nothing was lost.
+	if actual < next.firstEpoch {
+		w.blindSpans = append(w.blindSpans, blindSpan{0, actual, latestEpoch - 1})
+	}
+	next.firstEpoch = max(next.firstEpoch, actual)
 	h.assignments = append(h.assignments, next)
 	return true
 }

@@ -126,16 +126,21 @@ func (w *world) repairAbsentHost(h *host) {
 	if h.ClockOffset < 0 {
 		h.earliestEpoch = min(h.earliestEpoch, traffic.EpochAt(h.joinedAt.Add(h.ClockOffset)))
 	}
+	h.earliestEpoch = min(h.earliestEpoch, max(w.findOpenSpanStart(), w.hosts[0].firstEpoch))
+	w.readMoves() // A region without an edge was not listed, so a lost move of it shows only now.
+	w.repairEnrolledHost(h, traffic.Edge{Region: first.region, Directions: first.listDirections()})
+}
+
+// findOpenSpanStart returns the first epoch of the recovery that awaits its confirmation.
+func (m *model) findOpenSpanStart() traffic.Epoch {
 	// A backup from before an earlier confirmation has that recovery's span still open.
 	spanStart := never
-	for _, span := range slices.Backward(w.blindSpans) {
+	for _, span := range slices.Backward(m.blindSpans) {
 		if span.last == never || span.shard == 0 && span.last >= spanStart {
 			spanStart = min(spanStart, span.first)
 		}
 	}
-	h.earliestEpoch = min(h.earliestEpoch, max(spanStart, w.hosts[0].firstEpoch))
-	w.readMoves() // A region without an edge was not listed, so a lost move of it shows only now.
-	w.repairEnrolledHost(h, traffic.Edge{Region: first.region, Directions: first.listDirections()})
+	return spanStart
 }
 
 // confirmRoster must fail while a shard is down, cut off or a copy.
