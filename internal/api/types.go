@@ -38,7 +38,7 @@ type Status struct {
 	CopyReason string `json:"copy_reason,omitempty"`
 	// UnknownEdgeIDs have tried to connect lately, with credentials that the roster lacks.
 	UnknownEdgeIDs []traffic.EdgeID `json:"unknown_edge_ids,omitempty"`
-	// UnknownShards have called lately, and are not in Shards.
+	// UnknownShards have called lately, or an edge has named them after a recovery, and are not in Shards.
 	UnknownShards []int `json:"unknown_shards,omitempty"`
 	// UnenrolledHosts lists up to MaxListedHostCount hosts of each state.
 	UnenrolledHosts []UnenrolledHost `json:"unenrolled_hosts,omitempty"`

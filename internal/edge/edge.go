@@ -336,6 +336,7 @@ func (e *edge) startDelivery(onPull func(*querypb.PullRequest, func(*querypb.Pul
 		OnRemoval:         e.noteRemoval,
 		OnPull:            onPull,
 		ListPeakLoads:     e.listPeakLoads,
+		ReadShardCount:    func() uint32 { return e.schemas.getConfiguration().GetShardCount() },
 		ReleaseSummaries:  e.releaseSummaries,
 		Now:               e.Now,
 		Dial:              e.Dial,

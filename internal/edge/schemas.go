@@ -121,6 +121,7 @@ func (s *schemaStore) replace(configuration *ingestpb.Configuration) {
 	if configuration.GetIsUnconfirmed() {
 		configuration = proto.CloneOf(configuration)
 		configuration.Schemas = mergeSchemas(s.configuration.GetSchemas(), configuration.GetSchemas())
+		configuration.ShardCount = max(configuration.GetShardCount(), s.configuration.GetShardCount())
 	}
 	if s.isFromLeader && proto.Equal(configuration, s.configuration) {
 		return

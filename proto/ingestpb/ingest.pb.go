@@ -831,6 +831,9 @@ type Configuration struct {
 	Activations []*Activation `protobuf:"bytes,19,rep,name=activations,proto3" json:"activations,omitempty"`
 	// The ingest addresses of the other shards. An edge without a leader calls LookUpAddresses on those.
 	LookupAddresses []string `protobuf:"bytes,20,rep,name=lookup_addresses,json=lookupAddresses,proto3" json:"lookup_addresses,omitempty"`
+	// The number of shards. The edge states one above 1 in the metadata "edge-shard-count" of its
+	// calls, and does not lower it while is_unconfirmed, so that a recovery cannot omit a shard unnoticed.
+	ShardCount uint32 `protobuf:"varint,40,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Set once every coordinator reads the mark for an unbounded loss, in a summary and in sample rows.
 	AcceptsUnboundedLoss bool `protobuf:"varint,21,opt,name=accepts_unbounded_loss,json=acceptsUnboundedLoss,proto3" json:"accepts_unbounded_loss,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -921,6 +924,13 @@ func (x *Configuration) GetLookupAddresses() []string {
 		return x.LookupAddresses
 	}
 	return nil
+}
+
+func (x *Configuration) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 func (x *Configuration) GetAcceptsUnboundedLoss() bool {
@@ -2057,7 +2067,7 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x0fOUTCOME_INVALID\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_NOT_ENDED\x10\x06\x12\x11\n" +
 	"\rOUTCOME_RETRY\x10\aB\t\n" +
-	"\a_digest\"\xd4\x03\n" +
+	"\a_digest\"\xf5\x03\n" +
 	"\rConfiguration\x125\n" +
 	"\aschemas\x18\x01 \x03(\v2\x1b.sketchmon.ingest.v1.SchemaR\aschemas\x123\n" +
 	"\x15coordinator_addresses\x18\x02 \x03(\tR\x14coordinatorAddresses\x12%\n" +
@@ -2066,7 +2076,9 @@ const file_ingestpb_ingest_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\x11 \x01(\bR\risUnconfirmed\x128\n" +
 	"\x18accepts_unverified_clock\x18\x12 \x01(\bR\x16acceptsUnverifiedClock\x12A\n" +
 	"\vactivations\x18\x13 \x03(\v2\x1f.sketchmon.ingest.v1.ActivationR\vactivations\x12)\n" +
-	"\x10lookup_addresses\x18\x14 \x03(\tR\x0flookupAddresses\x124\n" +
+	"\x10lookup_addresses\x18\x14 \x03(\tR\x0flookupAddresses\x12\x1f\n" +
+	"\vshard_count\x18( \x01(\rR\n" +
+	"shardCount\x124\n" +
 	"\x16accepts_unbounded_loss\x18\x15 \x01(\bR\x14acceptsUnboundedLoss\"\xb2\x01\n" +
 	"\x06Schema\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x03R\n" +

@@ -37,7 +37,7 @@ func NewStatus(status api.Status, now time.Time) *Document {
 		}
 	}
 	for _, number := range status.UnknownShards {
-		d.addLine("Not registered: shard %d calls the cluster, and needs a leader that reaches the first shard", number)
+		d.addLine("Not registered: shard %d calls the cluster or is known to an edge, and needs a leader that reaches the first shard", number)
 	}
 	if ids := status.UnknownEdgeIDs; len(ids) > 0 {
 		d.addLine("Not enrolled: %s edges try to report, with edge_id %v", formatCount(len(ids)), ids[:min(len(ids), 20)])

@@ -57,7 +57,8 @@ func listObjections(status api.Status) (objections []string) {
 		objections = append(objections, fmt.Sprintf("hosts such as %q try to join with an unknown token; create a token, and give it to them", status.UnenrolledHosts[index].Name))
 	}
 	for _, number := range status.UnknownShards {
-		objections = append(objections, fmt.Sprintf("shard %d calls the cluster, and is not registered; start its other coordinators", number))
+		objections = append(objections, fmt.Sprintf("shard %d calls the cluster or is known to an edge, and is not registered; start its other coordinators, "+
+			"or repeat the recovery if its --shards was too low", number))
 	}
 	return objections
 }

@@ -92,6 +92,11 @@ func (s *Server) authenticateEdge(ctx context.Context) (*catalog.Edge, error) {
 		return nil, s.checkRevocation(state.Catalog, edge)
 	}
 	pinCaller(ctx)
+	for _, text := range metadata.ValueFromIncomingContext(ctx, credential.ShardCountMetadataKey) {
+		if count, err := strconv.ParseInt(text, 10, 32); err == nil {
+			s.config.Roster.NoteShardCount(int32(count))
+		}
+	}
 	return edge, nil
 }
 

@@ -36,6 +36,8 @@ type Roster interface {
 	DeclareLabels(ctx context.Context, edgeName string, labels traffic.Labels) error
 	// AmendEpochs returns once this shard has stored spans as amendments of an edge.
 	AmendEpochs(ctx context.Context, id traffic.EdgeID, spans traffic.EpochSpans) error
+	// NoteShardCount receives the number of shards that an authenticated edge states.
+	NoteShardCount(count int32)
 	// ReadClockRange returns the earliest and the latest clock of the shard's members.
 	ReadClockRange() (earliest, latest time.Time)
 }

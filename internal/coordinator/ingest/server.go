@@ -202,6 +202,7 @@ func (s *Server) announceCatalog(state *store.State, addresses []string, announc
 	configuration := &ingestpb.Configuration{
 		CoordinatorAddresses: addresses,
 		LookupAddresses:      s.listLookupAddresses(current),
+		ShardCount:           uint32(len(current.ShardNumbers())),
 		IsUnconfirmed:        state.IsRosterUnconfirmed(),
 		Activations:          listActivations(current),
 		// An edge of release 94e35a2e states an excess or an ambiguity only with these.

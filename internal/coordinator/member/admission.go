@@ -67,13 +67,27 @@ func (m *Member) checkCall(ctx context.Context) error {
 	return m.admitSender(ctx)
 }
 
+// NoteShardCount records that an edge knows count shards. That shows a shard which a recovery has left out, even if it is down.
+func (m *Member) NoteShardCount(count int32) {
+	for highest := m.statedShardCount.Load(); count > highest && m.Store.State().IsRosterUnconfirmed(); highest = m.statedShardCount.Load() {
+		m.statedShardCount.CompareAndSwap(highest, count)
+	}
+}
+
 // ListUnknownShards returns the other shards that have called lately and are not in the catalog. Only a leader registers its shard.
+// Until the confirmation of a recovery, it also has the last shard that an edge knows, if the catalog lacks that.
 func (m *Member) ListUnknownShards() (numbers []int32) {
 	known := append(m.Store.State().Catalog.ShardNumbers(), m.Shard)
 	for number, calledAt := range m.shardCallTimes.Range {
 		if !slices.Contains(known, number.(int)) && time.Since(calledAt.(time.Time)) < recentCallAge {
 			numbers = append(numbers, int32(number.(int)))
 		}
+	}
+	if !m.Store.State().IsRosterUnconfirmed() {
+		m.statedShardCount.Store(0)
+	}
+	if last := m.statedShardCount.Load() - 1; last > 0 && !slices.Contains(known, int(last)) {
+		numbers = append(numbers, last)
 	}
 	return numbers
 }

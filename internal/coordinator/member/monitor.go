@@ -35,6 +35,8 @@ type Monitor struct {
 	shardReports atomic.Pointer[[]Report]
 	// shardCallTimes maps the number of a shard to the time.Time of its last call.
 	shardCallTimes sync.Map
+	// statedShardCount is the highest argument of NoteShardCount while the roster has been unconfirmed.
+	statedShardCount atomic.Int32
 
 	mutex sync.Mutex
 	peers map[string]peerRecord

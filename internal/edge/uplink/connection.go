@@ -23,6 +23,9 @@ func (u *Uplink) newConnection(address string, socket net.Conn) (*grpc.ClientCon
 }
 
 func (u *Uplink) addCredential(ctx context.Context) context.Context {
+	if readCount := u.config.ReadShardCount; readCount != nil && readCount() > 1 {
+		ctx = metadata.AppendToOutgoingContext(ctx, credential.ShardCountMetadataKey, strconv.FormatUint(uint64(readCount()), 10))
+	}
 	own := u.credential.Load()
 	return metadata.AppendToOutgoingContext(ctx,
 		credential.EdgeIDMetadataKey, strconv.FormatUint(uint64(own.EdgeID), 10),

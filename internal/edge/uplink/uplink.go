@@ -60,6 +60,8 @@ type Config struct {
 	ReleaseSummaries func(Clocks)
 	// ListPeakLoads, unless nil, returns what each new leader is told.
 	ListPeakLoads func() []*ingestpb.PeakLoad
+	// ReadShardCount, unless nil, returns the number of shards in the edge's configuration.
+	ReadShardCount func() uint32
 	// Now reads the edge's wall clock.
 	Now     func() time.Time
 	Dial    DialFunc

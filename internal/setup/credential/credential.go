@@ -16,6 +16,9 @@ const (
 	TokenMetadataKey  = "edge-token"
 )
 
+// ShardCountMetadataKey has the number of shards in the edge's configuration, if that exceeds 1.
+const ShardCountMetadataKey = "edge-shard-count"
+
 // PullsMetadataKey is sent, with any value, by an edge that answers pulls.
 const PullsMetadataKey = "edge-pulls"
 

@@ -80,6 +80,7 @@ type Reports interface {
 // Membership describes the cluster's coordinators.
 type Membership interface {
 	ClusterID() string
+	NoteShardCount(count int32)
 	DescribeOwnShard() catalog.Shard
 	ListShards(current *catalog.Catalog) []catalog.Shard
 	ListPeerAddresses(number int) []string

@@ -36,6 +36,9 @@ func (s *Syncer) LimitCutoff(state *store.State, target traffic.Epoch) (traffic.
 	return target, nil
 }
 
+// NoteShardCount implements ingest.Roster.
+func (s *Syncer) NoteShardCount(count int32) { s.membership.NoteShardCount(count) }
+
 // ConfirmRoster implements api.Admin.
 func (a *Admin) ConfirmRoster(ctx context.Context, options api.ConfirmationOptions) error {
 	request, err := newChange(ctx, a, options)
