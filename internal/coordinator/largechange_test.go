@@ -13,7 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// The change has 5 MB, so the other shard stages it in chunks.
+// The change has 5 MB, so the other shard fetches and stages it in chunks. One message would outlast its timeout on this link.
 func TestShardCopiesALargeChange(t *testing.T) {
 	if testing.Short() {
 		t.Skip("encodes and decodes 5 MB of JSON many times")
@@ -29,8 +29,9 @@ func TestShardCopiesALargeChange(t *testing.T) {
 		for index := range sets {
 			sets[index] = api.LabelSet{LabelTarget: catalog.LabelTarget{Edge: "edge-1", Interface: fmt.Sprint("eth", index)}, Labels: labels}
 		}
+		c.Shards[1][0].SetByteRate(c.Shards[0][0], 60_000)
 		must(c.Admin().SetLabels(t.Context(), sets))
-		time.Sleep(time.Second)
+		time.Sleep(2 * time.Minute)
 		first, copied := must(c.ReadShardLog(0)), must(c.ReadShardLog(1))
 		if !first.IsPrefixOf(copied) {
 			t.Errorf("shard 1 has %d of the %d changes of shard 0", first.CountCommonEntries(copied), len(first))

@@ -21,6 +21,8 @@ type Network struct {
 	blocked map[route]chan struct{}
 	// delays applies to each direction.
 	delays map[route]time.Duration
+	// byteRates limits each direction of each connection on a route, in bytes per second.
+	byteRates map[route]int
 	// isolated lists the sources and addresses that have no connections.
 	isolated []string
 }
@@ -34,7 +36,10 @@ func (r route) touches(endpoints []string) bool {
 
 // NewNetwork returns a network without listeners, for a test within Run that starts coordinators without a Cluster.
 func NewNetwork() *Network {
-	return &Network{listeners: map[string]*listener{}, connections: map[*connection]bool{}, blocked: map[route]chan struct{}{}, delays: map[route]time.Duration{}}
+	return &Network{
+		listeners: map[string]*listener{}, connections: map[*connection]bool{},
+		blocked: map[route]chan struct{}{}, delays: map[route]time.Duration{}, byteRates: map[route]int{},
+	}
 }
 
 // Listen binds address, which replaces any earlier listener of it.
@@ -108,6 +113,8 @@ func (n *Network) relay(ctx context.Context, c *connection, source, destination 
 	type delayedChunk struct {
 		data  []byte
 		dueAt time.Time
+		// transferTime follows dueAt and the previous chunk.
+		transferTime time.Duration
 	}
 	chunks := make(chan delayedChunk, 256)
 	go func() {
@@ -115,13 +122,16 @@ func (n *Network) relay(ctx context.Context, c *connection, source, destination 
 		buffer := make([]byte, 8<<10)
 		for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
 			n.mutex.Lock()
-			dueAt := time.Now().Add(n.delays[c.route])
+			chunk := delayedChunk{data: slices.Clone(buffer[:size]), dueAt: time.Now().Add(n.delays[c.route])}
+			if byteRate := n.byteRates[c.route]; byteRate > 0 {
+				chunk.transferTime = time.Duration(size) * time.Second / time.Duration(byteRate)
+			}
 			n.mutex.Unlock()
-			chunks <- delayedChunk{slices.Clone(buffer[:size]), dueAt}
+			chunks <- chunk
 		}
 	}()
 	for chunk := range chunks {
-		if delay := time.Until(chunk.dueAt); delay > 0 {
+		if delay := max(time.Until(chunk.dueAt), 0) + chunk.transferTime; delay > 0 {
 			wait.Sleep(ctx, delay)
 		}
 		if n.waitForRoute(c.route, ctx.Done()) {
@@ -166,6 +176,14 @@ func (n *Node) SetRoundTrip(target *Node, roundTrip time.Duration) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	network.delays[route{n.endpoint, target.Config.Peer.Address()}] = roundTrip / 2
+}
+
+// SetByteRate limits each connection of the coordinator to target to bytesPerSecond.
+func (n *Node) SetByteRate(target *Node, bytesPerSecond int) {
+	network := n.cluster.network
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	network.byteRates[route{n.endpoint, target.Config.Peer.Address()}] = bytesPerSecond
 }
 
 // setIsolated closes and refuses the connections of the given sources and addresses, until the next call.

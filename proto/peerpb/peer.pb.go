@@ -587,8 +587,10 @@ type CatalogVersion struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// As in Report. A shard cannot copy a catalog of a later feature version.
 	FeatureVersion uint32 `protobuf:"varint,21,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Lets ReadChanges return one change with the version 0 in place of a large one, which ReadChangeChunk then has.
+	AcceptsChunks bool `protobuf:"varint,22,opt,name=accepts_chunks,json=acceptsChunks,proto3" json:"accepts_chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogVersion) Reset() {
@@ -635,6 +637,120 @@ func (x *CatalogVersion) GetFeatureVersion() uint32 {
 	return 0
 }
 
+func (x *CatalogVersion) GetAcceptsChunks() bool {
+	if x != nil {
+		return x.AcceptsChunks
+	}
+	return false
+}
+
+type ChangeChunkRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Previous *CatalogVersion        `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The sum of the lengths of the earlier chunks.
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeChunkRequest) Reset() {
+	*x = ChangeChunkRequest{}
+	mi := &file_peerpb_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeChunkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeChunkRequest) ProtoMessage() {}
+
+func (x *ChangeChunkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeChunkRequest.ProtoReflect.Descriptor instead.
+func (*ChangeChunkRequest) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChangeChunkRequest) GetPrevious() *CatalogVersion {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *ChangeChunkRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type ChangeChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is empty after the last chunk.
+	Encoded []byte `protobuf:"bytes,1,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	// At the offset 0, the XXH64 of all chunks. A compaction can replace the change between two calls.
+	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeChunk) Reset() {
+	*x = ChangeChunk{}
+	mi := &file_peerpb_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeChunk) ProtoMessage() {}
+
+func (x *ChangeChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_peerpb_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeChunk.ProtoReflect.Descriptor instead.
+func (*ChangeChunk) Descriptor() ([]byte, []int) {
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ChangeChunk) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
+func (x *ChangeChunk) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type MemberState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -669,7 +785,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +797,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[7]
+	mi := &file_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +810,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberState) GetName() string {
@@ -830,7 +946,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +958,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[8]
+	mi := &file_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +971,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Shard) GetNumber() int32 {
@@ -905,7 +1021,7 @@ type ShardMember struct {
 
 func (x *ShardMember) Reset() {
 	*x = ShardMember{}
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1033,7 @@ func (x *ShardMember) String() string {
 func (*ShardMember) ProtoMessage() {}
 
 func (x *ShardMember) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[9]
+	mi := &file_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1046,7 @@ func (x *ShardMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMember.ProtoReflect.Descriptor instead.
 func (*ShardMember) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardMember) GetName() string {
@@ -966,7 +1082,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1094,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[10]
+	mi := &file_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1107,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recoveries) GetBranches() []*Branch {
@@ -1025,7 +1141,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1153,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[11]
+	mi := &file_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1166,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Branch) GetBaseVersion() uint64 {
@@ -1080,7 +1196,7 @@ type ShardActivation struct {
 
 func (x *ShardActivation) Reset() {
 	*x = ShardActivation{}
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1208,7 @@ func (x *ShardActivation) String() string {
 func (*ShardActivation) ProtoMessage() {}
 
 func (x *ShardActivation) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[12]
+	mi := &file_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1221,7 @@ func (x *ShardActivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardActivation.ProtoReflect.Descriptor instead.
 func (*ShardActivation) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardActivation) GetShard() int32 {
@@ -1154,7 +1270,7 @@ type BlindSpan struct {
 
 func (x *BlindSpan) Reset() {
 	*x = BlindSpan{}
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1282,7 @@ func (x *BlindSpan) String() string {
 func (*BlindSpan) ProtoMessage() {}
 
 func (x *BlindSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[13]
+	mi := &file_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1295,7 @@ func (x *BlindSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlindSpan.ProtoReflect.Descriptor instead.
 func (*BlindSpan) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BlindSpan) GetFirstEpoch() int64 {
@@ -1213,7 +1329,7 @@ type RestoredShard struct {
 
 func (x *RestoredShard) Reset() {
 	*x = RestoredShard{}
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1341,7 @@ func (x *RestoredShard) String() string {
 func (*RestoredShard) ProtoMessage() {}
 
 func (x *RestoredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[14]
+	mi := &file_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1354,7 @@ func (x *RestoredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredShard.ProtoReflect.Descriptor instead.
 func (*RestoredShard) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestoredShard) GetActivation() *ShardActivation {
@@ -1268,7 +1384,7 @@ type ActivationCommit struct {
 
 func (x *ActivationCommit) Reset() {
 	*x = ActivationCommit{}
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1396,7 @@ func (x *ActivationCommit) String() string {
 func (*ActivationCommit) ProtoMessage() {}
 
 func (x *ActivationCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[15]
+	mi := &file_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1409,7 @@ func (x *ActivationCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivationCommit.ProtoReflect.Descriptor instead.
 func (*ActivationCommit) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ActivationCommit) GetRestored() []*RestoredShard {
@@ -1326,7 +1442,7 @@ type MemberStates struct {
 
 func (x *MemberStates) Reset() {
 	*x = MemberStates{}
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1454,7 @@ func (x *MemberStates) String() string {
 func (*MemberStates) ProtoMessage() {}
 
 func (x *MemberStates) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[16]
+	mi := &file_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1467,7 @@ func (x *MemberStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStates.ProtoReflect.Descriptor instead.
 func (*MemberStates) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberStates) GetStates() []*MemberState {
@@ -1370,7 +1486,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1498,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[17]
+	mi := &file_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1511,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -1415,7 +1531,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1543,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[18]
+	mi := &file_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1556,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seal) GetGeneration() uint64 {
@@ -1462,7 +1578,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1590,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[19]
+	mi := &file_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1603,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Adoption) GetAddress() string {
@@ -1523,7 +1639,7 @@ type ActivationReply struct {
 
 func (x *ActivationReply) Reset() {
 	*x = ActivationReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1651,7 @@ func (x *ActivationReply) String() string {
 func (*ActivationReply) ProtoMessage() {}
 
 func (x *ActivationReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[20]
+	mi := &file_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1664,7 @@ func (x *ActivationReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivationReply.ProtoReflect.Descriptor instead.
 func (*ActivationReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ActivationReply) GetVersion() uint64 {
@@ -1576,7 +1692,7 @@ type CustomerMapRequest struct {
 
 func (x *CustomerMapRequest) Reset() {
 	*x = CustomerMapRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1704,7 @@ func (x *CustomerMapRequest) String() string {
 func (*CustomerMapRequest) ProtoMessage() {}
 
 func (x *CustomerMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[21]
+	mi := &file_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1717,7 @@ func (x *CustomerMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomerMapRequest.ProtoReflect.Descriptor instead.
 func (*CustomerMapRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CustomerMapRequest) GetDigest() uint64 {
@@ -1630,7 +1746,7 @@ type CustomerMap struct {
 
 func (x *CustomerMap) Reset() {
 	*x = CustomerMap{}
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1758,7 @@ func (x *CustomerMap) String() string {
 func (*CustomerMap) ProtoMessage() {}
 
 func (x *CustomerMap) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[22]
+	mi := &file_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1771,7 @@ func (x *CustomerMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomerMap.ProtoReflect.Descriptor instead.
 func (*CustomerMap) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CustomerMap) GetEncoded() []byte {
@@ -1683,7 +1799,7 @@ type LabelSets struct {
 
 func (x *LabelSets) Reset() {
 	*x = LabelSets{}
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1811,7 @@ func (x *LabelSets) String() string {
 func (*LabelSets) ProtoMessage() {}
 
 func (x *LabelSets) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[23]
+	mi := &file_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1824,7 @@ func (x *LabelSets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSets.ProtoReflect.Descriptor instead.
 func (*LabelSets) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LabelSets) GetBaseVersion() uint64 {
@@ -1739,7 +1855,7 @@ type LabelSet struct {
 
 func (x *LabelSet) Reset() {
 	*x = LabelSet{}
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1867,7 @@ func (x *LabelSet) String() string {
 func (*LabelSet) ProtoMessage() {}
 
 func (x *LabelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[24]
+	mi := &file_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1880,7 @@ func (x *LabelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSet.ProtoReflect.Descriptor instead.
 func (*LabelSet) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LabelSet) GetRegion() string {
@@ -1817,7 +1933,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1945,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[25]
+	mi := &file_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1958,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeRequest) GetBaseVersion() uint64 {
@@ -1878,7 +1994,7 @@ type RelayChange struct {
 
 func (x *RelayChange) Reset() {
 	*x = RelayChange{}
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2006,7 @@ func (x *RelayChange) String() string {
 func (*RelayChange) ProtoMessage() {}
 
 func (x *RelayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[26]
+	mi := &file_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2019,7 @@ func (x *RelayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayChange.ProtoReflect.Descriptor instead.
 func (*RelayChange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RelayChange) GetBaseVersion() uint64 {
@@ -1941,7 +2057,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2069,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[27]
+	mi := &file_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2082,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Relay) GetName() string {
@@ -2022,7 +2138,7 @@ type CustomersRequest struct {
 
 func (x *CustomersRequest) Reset() {
 	*x = CustomersRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2150,7 @@ func (x *CustomersRequest) String() string {
 func (*CustomersRequest) ProtoMessage() {}
 
 func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[28]
+	mi := &file_peerpb_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2163,7 @@ func (x *CustomersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CustomersRequest.ProtoReflect.Descriptor instead.
 func (*CustomersRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CustomersRequest) GetBaseVersion() uint64 {
@@ -2101,7 +2217,7 @@ type BlobName struct {
 
 func (x *BlobName) Reset() {
 	*x = BlobName{}
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2229,7 @@ func (x *BlobName) String() string {
 func (*BlobName) ProtoMessage() {}
 
 func (x *BlobName) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[29]
+	mi := &file_peerpb_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2242,7 @@ func (x *BlobName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobName.ProtoReflect.Descriptor instead.
 func (*BlobName) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{29}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BlobName) GetName() string {
@@ -2149,7 +2265,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_peerpb_peer_proto_msgTypes[30]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2277,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[30]
+	mi := &file_peerpb_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2290,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{30}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Blob) GetName() string {
@@ -2216,7 +2332,7 @@ type MinuteRevisions struct {
 
 func (x *MinuteRevisions) Reset() {
 	*x = MinuteRevisions{}
-	mi := &file_peerpb_peer_proto_msgTypes[31]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2344,7 @@ func (x *MinuteRevisions) String() string {
 func (*MinuteRevisions) ProtoMessage() {}
 
 func (x *MinuteRevisions) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[31]
+	mi := &file_peerpb_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2357,7 @@ func (x *MinuteRevisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinuteRevisions.ProtoReflect.Descriptor instead.
 func (*MinuteRevisions) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{31}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MinuteRevisions) GetCutoff() int64 {
@@ -2271,7 +2387,7 @@ type MinuteRevision struct {
 
 func (x *MinuteRevision) Reset() {
 	*x = MinuteRevision{}
-	mi := &file_peerpb_peer_proto_msgTypes[32]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2399,7 @@ func (x *MinuteRevision) String() string {
 func (*MinuteRevision) ProtoMessage() {}
 
 func (x *MinuteRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[32]
+	mi := &file_peerpb_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2412,7 @@ func (x *MinuteRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinuteRevision.ProtoReflect.Descriptor instead.
 func (*MinuteRevision) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{32}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MinuteRevision) GetFirstEpoch() int64 {
@@ -2338,7 +2454,7 @@ type EdgeDirection struct {
 
 func (x *EdgeDirection) Reset() {
 	*x = EdgeDirection{}
-	mi := &file_peerpb_peer_proto_msgTypes[33]
+	mi := &file_peerpb_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2466,7 @@ func (x *EdgeDirection) String() string {
 func (*EdgeDirection) ProtoMessage() {}
 
 func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[33]
+	mi := &file_peerpb_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2479,7 @@ func (x *EdgeDirection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeDirection.ProtoReflect.Descriptor instead.
 func (*EdgeDirection) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{33}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EdgeDirection) GetId() uint32 {
@@ -2395,7 +2511,7 @@ type ShardStatistics struct {
 
 func (x *ShardStatistics) Reset() {
 	*x = ShardStatistics{}
-	mi := &file_peerpb_peer_proto_msgTypes[34]
+	mi := &file_peerpb_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2523,7 @@ func (x *ShardStatistics) String() string {
 func (*ShardStatistics) ProtoMessage() {}
 
 func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[34]
+	mi := &file_peerpb_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2536,7 @@ func (x *ShardStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatistics.ProtoReflect.Descriptor instead.
 func (*ShardStatistics) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{34}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardStatistics) GetShard() int32 {
@@ -2463,7 +2579,7 @@ type FleetSolution struct {
 
 func (x *FleetSolution) Reset() {
 	*x = FleetSolution{}
-	mi := &file_peerpb_peer_proto_msgTypes[35]
+	mi := &file_peerpb_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2591,7 @@ func (x *FleetSolution) String() string {
 func (*FleetSolution) ProtoMessage() {}
 
 func (x *FleetSolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[35]
+	mi := &file_peerpb_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2604,7 @@ func (x *FleetSolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSolution.ProtoReflect.Descriptor instead.
 func (*FleetSolution) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{35}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FleetSolution) GetEncoded() []byte {
@@ -2517,7 +2633,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_peerpb_peer_proto_msgTypes[36]
+	mi := &file_peerpb_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2645,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[36]
+	mi := &file_peerpb_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2658,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{36}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Sender) GetShard() int32 {
@@ -2571,7 +2687,7 @@ type EdgesRequest struct {
 
 func (x *EdgesRequest) Reset() {
 	*x = EdgesRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[37]
+	mi := &file_peerpb_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2699,7 @@ func (x *EdgesRequest) String() string {
 func (*EdgesRequest) ProtoMessage() {}
 
 func (x *EdgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[37]
+	mi := &file_peerpb_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2712,7 @@ func (x *EdgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgesRequest.ProtoReflect.Descriptor instead.
 func (*EdgesRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{37}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EdgesRequest) GetSender() *Sender {
@@ -2633,7 +2749,7 @@ type CatalogConfirmation struct {
 
 func (x *CatalogConfirmation) Reset() {
 	*x = CatalogConfirmation{}
-	mi := &file_peerpb_peer_proto_msgTypes[38]
+	mi := &file_peerpb_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2761,7 @@ func (x *CatalogConfirmation) String() string {
 func (*CatalogConfirmation) ProtoMessage() {}
 
 func (x *CatalogConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[38]
+	mi := &file_peerpb_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2774,7 @@ func (x *CatalogConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogConfirmation.ProtoReflect.Descriptor instead.
 func (*CatalogConfirmation) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{38}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CatalogConfirmation) GetHighestEpoch() int64 {
@@ -2687,7 +2803,7 @@ type FutureSummaries struct {
 
 func (x *FutureSummaries) Reset() {
 	*x = FutureSummaries{}
-	mi := &file_peerpb_peer_proto_msgTypes[39]
+	mi := &file_peerpb_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2815,7 @@ func (x *FutureSummaries) String() string {
 func (*FutureSummaries) ProtoMessage() {}
 
 func (x *FutureSummaries) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[39]
+	mi := &file_peerpb_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2828,7 @@ func (x *FutureSummaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FutureSummaries.ProtoReflect.Descriptor instead.
 func (*FutureSummaries) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{39}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FutureSummaries) GetEdgeIds() []uint32 {
@@ -2740,7 +2856,7 @@ type EdgeSpan struct {
 
 func (x *EdgeSpan) Reset() {
 	*x = EdgeSpan{}
-	mi := &file_peerpb_peer_proto_msgTypes[40]
+	mi := &file_peerpb_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2868,7 @@ func (x *EdgeSpan) String() string {
 func (*EdgeSpan) ProtoMessage() {}
 
 func (x *EdgeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[40]
+	mi := &file_peerpb_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2881,7 @@ func (x *EdgeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSpan.ProtoReflect.Descriptor instead.
 func (*EdgeSpan) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{40}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EdgeSpan) GetFirstEpoch() int64 {
@@ -2797,7 +2913,7 @@ type EdgeSpans struct {
 
 func (x *EdgeSpans) Reset() {
 	*x = EdgeSpans{}
-	mi := &file_peerpb_peer_proto_msgTypes[41]
+	mi := &file_peerpb_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2925,7 @@ func (x *EdgeSpans) String() string {
 func (*EdgeSpans) ProtoMessage() {}
 
 func (x *EdgeSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[41]
+	mi := &file_peerpb_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2938,7 @@ func (x *EdgeSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSpans.ProtoReflect.Descriptor instead.
 func (*EdgeSpans) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{41}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EdgeSpans) GetSpans() []*EdgeSpan {
@@ -2865,7 +2981,7 @@ type ForwardedSummary struct {
 
 func (x *ForwardedSummary) Reset() {
 	*x = ForwardedSummary{}
-	mi := &file_peerpb_peer_proto_msgTypes[42]
+	mi := &file_peerpb_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2993,7 @@ func (x *ForwardedSummary) String() string {
 func (*ForwardedSummary) ProtoMessage() {}
 
 func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[42]
+	mi := &file_peerpb_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3006,7 @@ func (x *ForwardedSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSummary.ProtoReflect.Descriptor instead.
 func (*ForwardedSummary) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{42}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ForwardedSummary) GetSender() *Sender {
@@ -2923,7 +3039,7 @@ type StoredLoadsRequest struct {
 
 func (x *StoredLoadsRequest) Reset() {
 	*x = StoredLoadsRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[43]
+	mi := &file_peerpb_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3051,7 @@ func (x *StoredLoadsRequest) String() string {
 func (*StoredLoadsRequest) ProtoMessage() {}
 
 func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[43]
+	mi := &file_peerpb_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3064,7 @@ func (x *StoredLoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoadsRequest.ProtoReflect.Descriptor instead.
 func (*StoredLoadsRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{43}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StoredLoadsRequest) GetEdgeIds() []uint32 {
@@ -2973,7 +3089,7 @@ type StoredLoads struct {
 
 func (x *StoredLoads) Reset() {
 	*x = StoredLoads{}
-	mi := &file_peerpb_peer_proto_msgTypes[44]
+	mi := &file_peerpb_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3101,7 @@ func (x *StoredLoads) String() string {
 func (*StoredLoads) ProtoMessage() {}
 
 func (x *StoredLoads) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[44]
+	mi := &file_peerpb_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3114,7 @@ func (x *StoredLoads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLoads.ProtoReflect.Descriptor instead.
 func (*StoredLoads) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{44}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StoredLoads) GetDirections() []uint32 {
@@ -3047,7 +3163,7 @@ type SummaryOutcome struct {
 
 func (x *SummaryOutcome) Reset() {
 	*x = SummaryOutcome{}
-	mi := &file_peerpb_peer_proto_msgTypes[45]
+	mi := &file_peerpb_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3175,7 @@ func (x *SummaryOutcome) String() string {
 func (*SummaryOutcome) ProtoMessage() {}
 
 func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[45]
+	mi := &file_peerpb_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3188,7 @@ func (x *SummaryOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryOutcome.ProtoReflect.Descriptor instead.
 func (*SummaryOutcome) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{45}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SummaryOutcome) GetOutcome() int32 {
@@ -3114,7 +3230,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[46]
+	mi := &file_peerpb_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3242,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[46]
+	mi := &file_peerpb_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3255,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{46}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *QueryRequest) GetSender() *Sender {
@@ -3217,7 +3333,7 @@ type PullCalls struct {
 
 func (x *PullCalls) Reset() {
 	*x = PullCalls{}
-	mi := &file_peerpb_peer_proto_msgTypes[47]
+	mi := &file_peerpb_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3345,7 @@ func (x *PullCalls) String() string {
 func (*PullCalls) ProtoMessage() {}
 
 func (x *PullCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[47]
+	mi := &file_peerpb_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3358,7 @@ func (x *PullCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullCalls.ProtoReflect.Descriptor instead.
 func (*PullCalls) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{47}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PullCalls) GetEdges() []uint32 {
@@ -3276,7 +3392,7 @@ type PullReplies struct {
 
 func (x *PullReplies) Reset() {
 	*x = PullReplies{}
-	mi := &file_peerpb_peer_proto_msgTypes[48]
+	mi := &file_peerpb_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3404,7 @@ func (x *PullReplies) String() string {
 func (*PullReplies) ProtoMessage() {}
 
 func (x *PullReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[48]
+	mi := &file_peerpb_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3417,7 @@ func (x *PullReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullReplies.ProtoReflect.Descriptor instead.
 func (*PullReplies) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{48}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PullReplies) GetReplies() []*querypb.PullReply {
@@ -3327,7 +3443,7 @@ type DrawRequest struct {
 
 func (x *DrawRequest) Reset() {
 	*x = DrawRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[49]
+	mi := &file_peerpb_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3455,7 @@ func (x *DrawRequest) String() string {
 func (*DrawRequest) ProtoMessage() {}
 
 func (x *DrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[49]
+	mi := &file_peerpb_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3468,7 @@ func (x *DrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawRequest.ProtoReflect.Descriptor instead.
 func (*DrawRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{49}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrawRequest) GetSender() *Sender {
@@ -3400,7 +3516,7 @@ type DrawResponse struct {
 
 func (x *DrawResponse) Reset() {
 	*x = DrawResponse{}
-	mi := &file_peerpb_peer_proto_msgTypes[50]
+	mi := &file_peerpb_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3528,7 @@ func (x *DrawResponse) String() string {
 func (*DrawResponse) ProtoMessage() {}
 
 func (x *DrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[50]
+	mi := &file_peerpb_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3541,7 @@ func (x *DrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawResponse.ProtoReflect.Descriptor instead.
 func (*DrawResponse) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{50}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DrawResponse) GetReply() []byte {
@@ -3445,7 +3561,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[51]
+	mi := &file_peerpb_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3573,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[51]
+	mi := &file_peerpb_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3586,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{51}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *QueryReply) GetSender() *Sender {
@@ -3501,7 +3617,7 @@ type KeySelection struct {
 
 func (x *KeySelection) Reset() {
 	*x = KeySelection{}
-	mi := &file_peerpb_peer_proto_msgTypes[52]
+	mi := &file_peerpb_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3629,7 @@ func (x *KeySelection) String() string {
 func (*KeySelection) ProtoMessage() {}
 
 func (x *KeySelection) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[52]
+	mi := &file_peerpb_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3642,7 @@ func (x *KeySelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySelection.ProtoReflect.Descriptor instead.
 func (*KeySelection) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{52}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *KeySelection) GetLookup() *querypb.ShardRequest {
@@ -3566,7 +3682,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[53]
+	mi := &file_peerpb_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3694,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[53]
+	mi := &file_peerpb_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3707,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{53}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Epoch) GetEpoch() int64 {
@@ -3611,7 +3727,7 @@ type ExplanationRequest struct {
 
 func (x *ExplanationRequest) Reset() {
 	*x = ExplanationRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[54]
+	mi := &file_peerpb_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3739,7 @@ func (x *ExplanationRequest) String() string {
 func (*ExplanationRequest) ProtoMessage() {}
 
 func (x *ExplanationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[54]
+	mi := &file_peerpb_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3752,7 @@ func (x *ExplanationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplanationRequest.ProtoReflect.Descriptor instead.
 func (*ExplanationRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{54}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExplanationRequest) GetListsAllRegions() bool {
@@ -3658,7 +3774,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_peerpb_peer_proto_msgTypes[55]
+	mi := &file_peerpb_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3786,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[55]
+	mi := &file_peerpb_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3799,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{55}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EpochRange) GetFirst() int64 {
@@ -3718,7 +3834,7 @@ type RegionEpoch struct {
 
 func (x *RegionEpoch) Reset() {
 	*x = RegionEpoch{}
-	mi := &file_peerpb_peer_proto_msgTypes[56]
+	mi := &file_peerpb_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3846,7 @@ func (x *RegionEpoch) String() string {
 func (*RegionEpoch) ProtoMessage() {}
 
 func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[56]
+	mi := &file_peerpb_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3859,7 @@ func (x *RegionEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEpoch.ProtoReflect.Descriptor instead.
 func (*RegionEpoch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{56}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RegionEpoch) GetRegion() string {
@@ -3781,7 +3897,7 @@ type StandingPoll struct {
 
 func (x *StandingPoll) Reset() {
 	*x = StandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[57]
+	mi := &file_peerpb_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3909,7 @@ func (x *StandingPoll) String() string {
 func (*StandingPoll) ProtoMessage() {}
 
 func (x *StandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[57]
+	mi := &file_peerpb_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3922,7 @@ func (x *StandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingPoll.ProtoReflect.Descriptor instead.
 func (*StandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{57}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StandingPoll) GetTerm() uint64 {
@@ -3848,7 +3964,7 @@ type ForwardedStandingPoll struct {
 
 func (x *ForwardedStandingPoll) Reset() {
 	*x = ForwardedStandingPoll{}
-	mi := &file_peerpb_peer_proto_msgTypes[58]
+	mi := &file_peerpb_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3976,7 @@ func (x *ForwardedStandingPoll) String() string {
 func (*ForwardedStandingPoll) ProtoMessage() {}
 
 func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[58]
+	mi := &file_peerpb_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3989,7 @@ func (x *ForwardedStandingPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedStandingPoll.ProtoReflect.Descriptor instead.
 func (*ForwardedStandingPoll) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{58}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ForwardedStandingPoll) GetMember() string {
@@ -3902,7 +4018,7 @@ type StandingBatch struct {
 
 func (x *StandingBatch) Reset() {
 	*x = StandingBatch{}
-	mi := &file_peerpb_peer_proto_msgTypes[59]
+	mi := &file_peerpb_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +4030,7 @@ func (x *StandingBatch) String() string {
 func (*StandingBatch) ProtoMessage() {}
 
 func (x *StandingBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[59]
+	mi := &file_peerpb_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4043,7 @@ func (x *StandingBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingBatch.ProtoReflect.Descriptor instead.
 func (*StandingBatch) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{59}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StandingBatch) GetReports() []*querypb.StandingReport {
@@ -3961,7 +4077,7 @@ type ExportReply struct {
 
 func (x *ExportReply) Reset() {
 	*x = ExportReply{}
-	mi := &file_peerpb_peer_proto_msgTypes[60]
+	mi := &file_peerpb_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4089,7 @@ func (x *ExportReply) String() string {
 func (*ExportReply) ProtoMessage() {}
 
 func (x *ExportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[60]
+	mi := &file_peerpb_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4102,7 @@ func (x *ExportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReply.ProtoReflect.Descriptor instead.
 func (*ExportReply) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{60}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ExportReply) GetSender() *Sender {
@@ -4017,7 +4133,7 @@ type ForwardedRows struct {
 
 func (x *ForwardedRows) Reset() {
 	*x = ForwardedRows{}
-	mi := &file_peerpb_peer_proto_msgTypes[61]
+	mi := &file_peerpb_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4145,7 @@ func (x *ForwardedRows) String() string {
 func (*ForwardedRows) ProtoMessage() {}
 
 func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[61]
+	mi := &file_peerpb_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4158,7 @@ func (x *ForwardedRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRows.ProtoReflect.Descriptor instead.
 func (*ForwardedRows) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{61}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ForwardedRows) GetEdge() uint32 {
@@ -4087,7 +4203,7 @@ type APIToken struct {
 
 func (x *APIToken) Reset() {
 	*x = APIToken{}
-	mi := &file_peerpb_peer_proto_msgTypes[62]
+	mi := &file_peerpb_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4215,7 @@ func (x *APIToken) String() string {
 func (*APIToken) ProtoMessage() {}
 
 func (x *APIToken) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[62]
+	mi := &file_peerpb_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4228,7 @@ func (x *APIToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use APIToken.ProtoReflect.Descriptor instead.
 func (*APIToken) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{62}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *APIToken) GetName() string {
@@ -4161,7 +4277,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_peerpb_peer_proto_msgTypes[63]
+	mi := &file_peerpb_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4289,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[63]
+	mi := &file_peerpb_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4302,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{63}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AuditRequest) GetEndVersion() uint64 {
@@ -4215,7 +4331,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_peerpb_peer_proto_msgTypes[64]
+	mi := &file_peerpb_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4343,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[64]
+	mi := &file_peerpb_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4356,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{64}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AuditEntry) GetVersion() uint64 {
@@ -4281,7 +4397,7 @@ type AuditEntries struct {
 
 func (x *AuditEntries) Reset() {
 	*x = AuditEntries{}
-	mi := &file_peerpb_peer_proto_msgTypes[65]
+	mi := &file_peerpb_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4409,7 @@ func (x *AuditEntries) String() string {
 func (*AuditEntries) ProtoMessage() {}
 
 func (x *AuditEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[65]
+	mi := &file_peerpb_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4422,7 @@ func (x *AuditEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntries.ProtoReflect.Descriptor instead.
 func (*AuditEntries) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{65}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AuditEntries) GetEntries() []*AuditEntry {
@@ -4327,7 +4443,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_peerpb_peer_proto_msgTypes[66]
+	mi := &file_peerpb_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4455,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[66]
+	mi := &file_peerpb_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4468,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{66}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Amendment) GetEdge() uint32 {
@@ -4381,7 +4497,7 @@ type Amendment_Span struct {
 
 func (x *Amendment_Span) Reset() {
 	*x = Amendment_Span{}
-	mi := &file_peerpb_peer_proto_msgTypes[71]
+	mi := &file_peerpb_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4509,7 @@ func (x *Amendment_Span) String() string {
 func (*Amendment_Span) ProtoMessage() {}
 
 func (x *Amendment_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[71]
+	mi := &file_peerpb_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4522,7 @@ func (x *Amendment_Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment_Span.ProtoReflect.Descriptor instead.
 func (*Amendment_Span) Descriptor() ([]byte, []int) {
-	return file_peerpb_peer_proto_rawDescGZIP(), []int{66, 0}
+	return file_peerpb_peer_proto_rawDescGZIP(), []int{68, 0}
 }
 
 func (x *Amendment_Span) GetFirst() int64 {
@@ -4513,10 +4629,17 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"totalBytes\"5\n" +
 	"\tEpochSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"e\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"\x8c\x01\n" +
 	"\x0eCatalogVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x0ffeature_version\x18\x15 \x01(\rR\x0efeatureVersionJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xf3\x04\n" +
+	"\x0ffeature_version\x18\x15 \x01(\rR\x0efeatureVersion\x12%\n" +
+	"\x0eaccepts_chunks\x18\x16 \x01(\bR\racceptsChunksJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"k\n" +
+	"\x12ChangeChunkRequest\x12=\n" +
+	"\bprevious\x18\x01 \x01(\v2!.sketchmon.peer.v2.CatalogVersionR\bprevious\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"?\n" +
+	"\vChangeChunk\x12\x18\n" +
+	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf3\x04\n" +
 	"\vMemberState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x05R\x05shard\x12\x18\n" +
@@ -4827,7 +4950,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12!\n" +
-	"\flost_packets\x18\x03 \x01(\x04R\vlostPackets2\xa2)\n" +
+	"\flost_packets\x18\x03 \x01(\x04R\vlostPackets2\x83*\n" +
 	"\vCoordinator\x12A\n" +
 	"\fReportStatus\x12\x16.google.protobuf.Empty\x1a\x19.sketchmon.peer.v2.Report\x12Q\n" +
 	"\fPollStanding\x12\x1f.sketchmon.peer.v2.StandingPoll\x1a .sketchmon.peer.v2.StandingBatch\x12h\n" +
@@ -4835,6 +4958,7 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\x12ReadCatalogVersion\x12\x16.google.protobuf.Empty\x1a!.sketchmon.peer.v2.CatalogVersion\"\x05\x88\xb5\x18\xc8\x01\x12K\n" +
 	"\x0eWaitForCatalog\x12!.sketchmon.peer.v2.CatalogVersion\x1a\x16.google.protobuf.Empty\x12P\n" +
 	"\vReadChanges\x12!.sketchmon.peer.v2.CatalogVersion\x1a\x17.sketchmon.peer.v2.JSON\"\x05\x88\xb5\x18\xc8\x01\x12_\n" +
+	"\x0fReadChangeChunk\x12%.sketchmon.peer.v2.ChangeChunkRequest\x1a\x1e.sketchmon.peer.v2.ChangeChunk\"\x05\x88\xb5\x18\x88'\x12_\n" +
 	"\x0fReadCustomerMap\x12%.sketchmon.peer.v2.CustomerMapRequest\x1a\x1e.sketchmon.peer.v2.CustomerMap\"\x05\x88\xb5\x18\x88'\x12Z\n" +
 	"\x0eConfirmCatalog\x12\x19.sketchmon.peer.v2.Sender\x1a&.sketchmon.peer.v2.CatalogConfirmation\"\x05\x88\xb5\x18\xf4\x03\x12U\n" +
 	"\rConfirmFences\x12\x1f.sketchmon.peer.v2.EdgesRequest\x1a\x1c.sketchmon.peer.v2.EdgeSpans\"\x05\x88\xb5\x18\xf4\x03\x12W\n" +
@@ -4913,7 +5037,7 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
@@ -4922,269 +5046,274 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*HistorySpace)(nil),               // 4: sketchmon.peer.v2.HistorySpace
 	(*EpochSpan)(nil),                  // 5: sketchmon.peer.v2.EpochSpan
 	(*CatalogVersion)(nil),             // 6: sketchmon.peer.v2.CatalogVersion
-	(*MemberState)(nil),                // 7: sketchmon.peer.v2.MemberState
-	(*Shard)(nil),                      // 8: sketchmon.peer.v2.Shard
-	(*ShardMember)(nil),                // 9: sketchmon.peer.v2.ShardMember
-	(*Recoveries)(nil),                 // 10: sketchmon.peer.v2.Recoveries
-	(*Branch)(nil),                     // 11: sketchmon.peer.v2.Branch
-	(*ShardActivation)(nil),            // 12: sketchmon.peer.v2.ShardActivation
-	(*BlindSpan)(nil),                  // 13: sketchmon.peer.v2.BlindSpan
-	(*RestoredShard)(nil),              // 14: sketchmon.peer.v2.RestoredShard
-	(*ActivationCommit)(nil),           // 15: sketchmon.peer.v2.ActivationCommit
-	(*MemberStates)(nil),               // 16: sketchmon.peer.v2.MemberStates
-	(*Addresses)(nil),                  // 17: sketchmon.peer.v2.Addresses
-	(*Seal)(nil),                       // 18: sketchmon.peer.v2.Seal
-	(*Adoption)(nil),                   // 19: sketchmon.peer.v2.Adoption
-	(*ActivationReply)(nil),            // 20: sketchmon.peer.v2.ActivationReply
-	(*CustomerMapRequest)(nil),         // 21: sketchmon.peer.v2.CustomerMapRequest
-	(*CustomerMap)(nil),                // 22: sketchmon.peer.v2.CustomerMap
-	(*LabelSets)(nil),                  // 23: sketchmon.peer.v2.LabelSets
-	(*LabelSet)(nil),                   // 24: sketchmon.peer.v2.LabelSet
-	(*ChangeRequest)(nil),              // 25: sketchmon.peer.v2.ChangeRequest
-	(*RelayChange)(nil),                // 26: sketchmon.peer.v2.RelayChange
-	(*Relay)(nil),                      // 27: sketchmon.peer.v2.Relay
-	(*CustomersRequest)(nil),           // 28: sketchmon.peer.v2.CustomersRequest
-	(*BlobName)(nil),                   // 29: sketchmon.peer.v2.BlobName
-	(*Blob)(nil),                       // 30: sketchmon.peer.v2.Blob
-	(*MinuteRevisions)(nil),            // 31: sketchmon.peer.v2.MinuteRevisions
-	(*MinuteRevision)(nil),             // 32: sketchmon.peer.v2.MinuteRevision
-	(*EdgeDirection)(nil),              // 33: sketchmon.peer.v2.EdgeDirection
-	(*ShardStatistics)(nil),            // 34: sketchmon.peer.v2.ShardStatistics
-	(*FleetSolution)(nil),              // 35: sketchmon.peer.v2.FleetSolution
-	(*Sender)(nil),                     // 36: sketchmon.peer.v2.Sender
-	(*EdgesRequest)(nil),               // 37: sketchmon.peer.v2.EdgesRequest
-	(*CatalogConfirmation)(nil),        // 38: sketchmon.peer.v2.CatalogConfirmation
-	(*FutureSummaries)(nil),            // 39: sketchmon.peer.v2.FutureSummaries
-	(*EdgeSpan)(nil),                   // 40: sketchmon.peer.v2.EdgeSpan
-	(*EdgeSpans)(nil),                  // 41: sketchmon.peer.v2.EdgeSpans
-	(*ForwardedSummary)(nil),           // 42: sketchmon.peer.v2.ForwardedSummary
-	(*StoredLoadsRequest)(nil),         // 43: sketchmon.peer.v2.StoredLoadsRequest
-	(*StoredLoads)(nil),                // 44: sketchmon.peer.v2.StoredLoads
-	(*SummaryOutcome)(nil),             // 45: sketchmon.peer.v2.SummaryOutcome
-	(*QueryRequest)(nil),               // 46: sketchmon.peer.v2.QueryRequest
-	(*PullCalls)(nil),                  // 47: sketchmon.peer.v2.PullCalls
-	(*PullReplies)(nil),                // 48: sketchmon.peer.v2.PullReplies
-	(*DrawRequest)(nil),                // 49: sketchmon.peer.v2.DrawRequest
-	(*DrawResponse)(nil),               // 50: sketchmon.peer.v2.DrawResponse
-	(*QueryReply)(nil),                 // 51: sketchmon.peer.v2.QueryReply
-	(*KeySelection)(nil),               // 52: sketchmon.peer.v2.KeySelection
-	(*Epoch)(nil),                      // 53: sketchmon.peer.v2.Epoch
-	(*ExplanationRequest)(nil),         // 54: sketchmon.peer.v2.ExplanationRequest
-	(*EpochRange)(nil),                 // 55: sketchmon.peer.v2.EpochRange
-	(*RegionEpoch)(nil),                // 56: sketchmon.peer.v2.RegionEpoch
-	(*StandingPoll)(nil),               // 57: sketchmon.peer.v2.StandingPoll
-	(*ForwardedStandingPoll)(nil),      // 58: sketchmon.peer.v2.ForwardedStandingPoll
-	(*StandingBatch)(nil),              // 59: sketchmon.peer.v2.StandingBatch
-	(*ExportReply)(nil),                // 60: sketchmon.peer.v2.ExportReply
-	(*ForwardedRows)(nil),              // 61: sketchmon.peer.v2.ForwardedRows
-	(*APIToken)(nil),                   // 62: sketchmon.peer.v2.APIToken
-	(*AuditRequest)(nil),               // 63: sketchmon.peer.v2.AuditRequest
-	(*AuditEntry)(nil),                 // 64: sketchmon.peer.v2.AuditEntry
-	(*AuditEntries)(nil),               // 65: sketchmon.peer.v2.AuditEntries
-	(*Amendment)(nil),                  // 66: sketchmon.peer.v2.Amendment
-	nil,                                // 67: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
-	nil,                                // 68: sketchmon.peer.v2.LabelSet.LabelsEntry
-	nil,                                // 69: sketchmon.peer.v2.Blob.PartsEntry
-	nil,                                // 70: sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry
-	(*Amendment_Span)(nil),             // 71: sketchmon.peer.v2.Amendment.Span
-	(*historypb.Usage)(nil),            // 72: sketchmon.history.v1.Usage
-	(*planpb.Statistics)(nil),          // 73: sketchmon.plan.v1.Statistics
-	(*querypb.ShardRequest)(nil),       // 74: sketchmon.query.v1.ShardRequest
-	(*querypb.PullRequest)(nil),        // 75: sketchmon.query.v1.PullRequest
-	(*querypb.PullReply)(nil),          // 76: sketchmon.query.v1.PullReply
-	(*querypb.Subset)(nil),             // 77: sketchmon.query.v1.Subset
-	(*querypb.ShardReply)(nil),         // 78: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 79: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 80: sketchmon.query.v1.StandingReport
-	(*rowpb.ExportPage)(nil),           // 81: sketchmon.row.v1.ExportPage
-	(*rowpb.Block)(nil),                // 82: sketchmon.row.v1.Block
-	(*descriptorpb.MethodOptions)(nil), // 83: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 84: google.protobuf.Empty
-	(*rowpb.SubmitResponse)(nil),       // 85: sketchmon.row.v1.SubmitResponse
+	(*ChangeChunkRequest)(nil),         // 7: sketchmon.peer.v2.ChangeChunkRequest
+	(*ChangeChunk)(nil),                // 8: sketchmon.peer.v2.ChangeChunk
+	(*MemberState)(nil),                // 9: sketchmon.peer.v2.MemberState
+	(*Shard)(nil),                      // 10: sketchmon.peer.v2.Shard
+	(*ShardMember)(nil),                // 11: sketchmon.peer.v2.ShardMember
+	(*Recoveries)(nil),                 // 12: sketchmon.peer.v2.Recoveries
+	(*Branch)(nil),                     // 13: sketchmon.peer.v2.Branch
+	(*ShardActivation)(nil),            // 14: sketchmon.peer.v2.ShardActivation
+	(*BlindSpan)(nil),                  // 15: sketchmon.peer.v2.BlindSpan
+	(*RestoredShard)(nil),              // 16: sketchmon.peer.v2.RestoredShard
+	(*ActivationCommit)(nil),           // 17: sketchmon.peer.v2.ActivationCommit
+	(*MemberStates)(nil),               // 18: sketchmon.peer.v2.MemberStates
+	(*Addresses)(nil),                  // 19: sketchmon.peer.v2.Addresses
+	(*Seal)(nil),                       // 20: sketchmon.peer.v2.Seal
+	(*Adoption)(nil),                   // 21: sketchmon.peer.v2.Adoption
+	(*ActivationReply)(nil),            // 22: sketchmon.peer.v2.ActivationReply
+	(*CustomerMapRequest)(nil),         // 23: sketchmon.peer.v2.CustomerMapRequest
+	(*CustomerMap)(nil),                // 24: sketchmon.peer.v2.CustomerMap
+	(*LabelSets)(nil),                  // 25: sketchmon.peer.v2.LabelSets
+	(*LabelSet)(nil),                   // 26: sketchmon.peer.v2.LabelSet
+	(*ChangeRequest)(nil),              // 27: sketchmon.peer.v2.ChangeRequest
+	(*RelayChange)(nil),                // 28: sketchmon.peer.v2.RelayChange
+	(*Relay)(nil),                      // 29: sketchmon.peer.v2.Relay
+	(*CustomersRequest)(nil),           // 30: sketchmon.peer.v2.CustomersRequest
+	(*BlobName)(nil),                   // 31: sketchmon.peer.v2.BlobName
+	(*Blob)(nil),                       // 32: sketchmon.peer.v2.Blob
+	(*MinuteRevisions)(nil),            // 33: sketchmon.peer.v2.MinuteRevisions
+	(*MinuteRevision)(nil),             // 34: sketchmon.peer.v2.MinuteRevision
+	(*EdgeDirection)(nil),              // 35: sketchmon.peer.v2.EdgeDirection
+	(*ShardStatistics)(nil),            // 36: sketchmon.peer.v2.ShardStatistics
+	(*FleetSolution)(nil),              // 37: sketchmon.peer.v2.FleetSolution
+	(*Sender)(nil),                     // 38: sketchmon.peer.v2.Sender
+	(*EdgesRequest)(nil),               // 39: sketchmon.peer.v2.EdgesRequest
+	(*CatalogConfirmation)(nil),        // 40: sketchmon.peer.v2.CatalogConfirmation
+	(*FutureSummaries)(nil),            // 41: sketchmon.peer.v2.FutureSummaries
+	(*EdgeSpan)(nil),                   // 42: sketchmon.peer.v2.EdgeSpan
+	(*EdgeSpans)(nil),                  // 43: sketchmon.peer.v2.EdgeSpans
+	(*ForwardedSummary)(nil),           // 44: sketchmon.peer.v2.ForwardedSummary
+	(*StoredLoadsRequest)(nil),         // 45: sketchmon.peer.v2.StoredLoadsRequest
+	(*StoredLoads)(nil),                // 46: sketchmon.peer.v2.StoredLoads
+	(*SummaryOutcome)(nil),             // 47: sketchmon.peer.v2.SummaryOutcome
+	(*QueryRequest)(nil),               // 48: sketchmon.peer.v2.QueryRequest
+	(*PullCalls)(nil),                  // 49: sketchmon.peer.v2.PullCalls
+	(*PullReplies)(nil),                // 50: sketchmon.peer.v2.PullReplies
+	(*DrawRequest)(nil),                // 51: sketchmon.peer.v2.DrawRequest
+	(*DrawResponse)(nil),               // 52: sketchmon.peer.v2.DrawResponse
+	(*QueryReply)(nil),                 // 53: sketchmon.peer.v2.QueryReply
+	(*KeySelection)(nil),               // 54: sketchmon.peer.v2.KeySelection
+	(*Epoch)(nil),                      // 55: sketchmon.peer.v2.Epoch
+	(*ExplanationRequest)(nil),         // 56: sketchmon.peer.v2.ExplanationRequest
+	(*EpochRange)(nil),                 // 57: sketchmon.peer.v2.EpochRange
+	(*RegionEpoch)(nil),                // 58: sketchmon.peer.v2.RegionEpoch
+	(*StandingPoll)(nil),               // 59: sketchmon.peer.v2.StandingPoll
+	(*ForwardedStandingPoll)(nil),      // 60: sketchmon.peer.v2.ForwardedStandingPoll
+	(*StandingBatch)(nil),              // 61: sketchmon.peer.v2.StandingBatch
+	(*ExportReply)(nil),                // 62: sketchmon.peer.v2.ExportReply
+	(*ForwardedRows)(nil),              // 63: sketchmon.peer.v2.ForwardedRows
+	(*APIToken)(nil),                   // 64: sketchmon.peer.v2.APIToken
+	(*AuditRequest)(nil),               // 65: sketchmon.peer.v2.AuditRequest
+	(*AuditEntry)(nil),                 // 66: sketchmon.peer.v2.AuditEntry
+	(*AuditEntries)(nil),               // 67: sketchmon.peer.v2.AuditEntries
+	(*Amendment)(nil),                  // 68: sketchmon.peer.v2.Amendment
+	nil,                                // 69: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	nil,                                // 70: sketchmon.peer.v2.LabelSet.LabelsEntry
+	nil,                                // 71: sketchmon.peer.v2.Blob.PartsEntry
+	nil,                                // 72: sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry
+	(*Amendment_Span)(nil),             // 73: sketchmon.peer.v2.Amendment.Span
+	(*historypb.Usage)(nil),            // 74: sketchmon.history.v1.Usage
+	(*planpb.Statistics)(nil),          // 75: sketchmon.plan.v1.Statistics
+	(*querypb.ShardRequest)(nil),       // 76: sketchmon.query.v1.ShardRequest
+	(*querypb.PullRequest)(nil),        // 77: sketchmon.query.v1.PullRequest
+	(*querypb.PullReply)(nil),          // 78: sketchmon.query.v1.PullReply
+	(*querypb.Subset)(nil),             // 79: sketchmon.query.v1.Subset
+	(*querypb.ShardReply)(nil),         // 80: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 81: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 82: sketchmon.query.v1.StandingReport
+	(*rowpb.ExportPage)(nil),           // 83: sketchmon.row.v1.ExportPage
+	(*rowpb.Block)(nil),                // 84: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 85: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 86: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 87: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,   // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
 	5,   // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
-	67,  // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
+	69,  // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
 	4,   // 3: sketchmon.peer.v2.Report.history_space:type_name -> sketchmon.peer.v2.HistorySpace
-	72,  // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
+	74,  // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
 	3,   // 5: sketchmon.peer.v2.Report.backup:type_name -> sketchmon.peer.v2.BackupStatus
-	8,   // 6: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.Shard
-	10,  // 7: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.Recoveries
-	9,   // 8: sketchmon.peer.v2.Shard.members:type_name -> sketchmon.peer.v2.ShardMember
-	11,  // 9: sketchmon.peer.v2.Recoveries.branches:type_name -> sketchmon.peer.v2.Branch
-	12,  // 10: sketchmon.peer.v2.Recoveries.activations:type_name -> sketchmon.peer.v2.ShardActivation
-	13,  // 11: sketchmon.peer.v2.Recoveries.blind_spans:type_name -> sketchmon.peer.v2.BlindSpan
-	12,  // 12: sketchmon.peer.v2.RestoredShard.activation:type_name -> sketchmon.peer.v2.ShardActivation
-	14,  // 13: sketchmon.peer.v2.ActivationCommit.restored:type_name -> sketchmon.peer.v2.RestoredShard
-	8,   // 14: sketchmon.peer.v2.ActivationCommit.shards:type_name -> sketchmon.peer.v2.Shard
-	7,   // 15: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
-	53,  // 16: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
-	24,  // 17: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
-	68,  // 18: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
-	1,   // 19: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
-	27,  // 20: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
-	69,  // 21: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
-	32,  // 22: sketchmon.peer.v2.MinuteRevisions.minutes:type_name -> sketchmon.peer.v2.MinuteRevision
-	73,  // 23: sketchmon.peer.v2.ShardStatistics.statistics:type_name -> sketchmon.plan.v1.Statistics
-	36,  // 24: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	70,  // 25: sketchmon.peer.v2.CatalogConfirmation.future_summaries:type_name -> sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry
-	40,  // 26: sketchmon.peer.v2.FutureSummaries.epochs:type_name -> sketchmon.peer.v2.EdgeSpan
-	40,  // 27: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
-	36,  // 28: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
-	36,  // 29: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	74,  // 30: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
-	75,  // 31: sketchmon.peer.v2.PullCalls.requests:type_name -> sketchmon.query.v1.PullRequest
-	76,  // 32: sketchmon.peer.v2.PullReplies.replies:type_name -> sketchmon.query.v1.PullReply
-	36,  // 33: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	77,  // 34: sketchmon.peer.v2.DrawRequest.subset:type_name -> sketchmon.query.v1.Subset
-	36,  // 35: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	78,  // 36: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	74,  // 37: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
-	78,  // 38: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
-	79,  // 39: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
-	57,  // 40: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	80,  // 41: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	36,  // 42: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
-	81,  // 43: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
-	82,  // 44: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
-	64,  // 45: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
-	71,  // 46: sketchmon.peer.v2.Amendment.spans:type_name -> sketchmon.peer.v2.Amendment.Span
-	39,  // 47: sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry.value:type_name -> sketchmon.peer.v2.FutureSummaries
-	83,  // 48: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	84,  // 49: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	57,  // 50: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	58,  // 51: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	84,  // 52: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	6,   // 53: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	6,   // 54: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	21,  // 55: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	36,  // 56: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	37,  // 57: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	37,  // 58: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	84,  // 59: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	17,  // 60: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	18,  // 61: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	19,  // 62: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	15,  // 63: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.ActivationCommit
-	1,   // 64: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	25,  // 65: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 66: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 67: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 68: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 69: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	62,  // 70: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
-	62,  // 71: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
-	64,  // 72: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
-	63,  // 73: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
-	1,   // 74: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,   // 75: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,   // 76: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	26,  // 77: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
-	1,   // 78: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,   // 79: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,   // 80: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	23,  // 81: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
-	66,  // 82: sketchmon.peer.v2.Coordinator.CommitAmendment:input_type -> sketchmon.peer.v2.Amendment
-	25,  // 83: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	25,  // 84: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	28,  // 85: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,   // 86: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,   // 87: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	29,  // 88: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	30,  // 89: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	42,  // 90: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	61,  // 91: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
-	84,  // 92: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	54,  // 93: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
-	33,  // 94: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,   // 95: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,   // 96: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	34,  // 97: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	46,  // 98: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	46,  // 99: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
-	46,  // 100: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
-	49,  // 101: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	47,  // 102: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
-	36,  // 103: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	1,   // 104: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:input_type -> sketchmon.peer.v2.JSON
-	53,  // 105: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	55,  // 106: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	84,  // 107: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
-	1,   // 108: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	43,  // 109: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,   // 110: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	55,  // 111: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	56,  // 112: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,   // 113: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	59,  // 114: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	59,  // 115: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	6,   // 116: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	84,  // 117: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,   // 118: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	22,  // 119: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	38,  // 120: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.CatalogConfirmation
-	41,  // 121: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	41,  // 122: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	7,   // 123: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	16,  // 124: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	7,   // 125: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	84,  // 126: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	20,  // 127: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	84,  // 128: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,   // 129: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,   // 130: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	84,  // 131: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	84,  // 132: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	84,  // 133: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	84,  // 134: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
-	84,  // 135: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
-	84,  // 136: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
-	65,  // 137: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
-	1,   // 138: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,   // 139: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,   // 140: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	84,  // 141: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
-	1,   // 142: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	84,  // 143: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	84,  // 144: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	23,  // 145: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
-	84,  // 146: sketchmon.peer.v2.Coordinator.CommitAmendment:output_type -> google.protobuf.Empty
-	1,   // 147: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	53,  // 148: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,   // 149: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	84,  // 150: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,   // 151: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	30,  // 152: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	84,  // 153: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	45,  // 154: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	85,  // 155: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,   // 156: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,   // 157: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,   // 158: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,   // 159: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	34,  // 160: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	35,  // 161: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	51,  // 162: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	52,  // 163: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
-	60,  // 164: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
-	50,  // 165: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	48,  // 166: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
-	51,  // 167: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	1,   // 168: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:output_type -> sketchmon.peer.v2.JSON
-	84,  // 169: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,   // 170: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	31,  // 171: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
-	1,   // 172: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	44,  // 173: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,   // 174: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,   // 175: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,   // 176: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	113, // [113:177] is the sub-list for method output_type
-	49,  // [49:113] is the sub-list for method input_type
-	49,  // [49:49] is the sub-list for extension type_name
-	48,  // [48:49] is the sub-list for extension extendee
-	0,   // [0:48] is the sub-list for field type_name
+	6,   // 6: sketchmon.peer.v2.ChangeChunkRequest.previous:type_name -> sketchmon.peer.v2.CatalogVersion
+	10,  // 7: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.Shard
+	12,  // 8: sketchmon.peer.v2.MemberState.recoveries:type_name -> sketchmon.peer.v2.Recoveries
+	11,  // 9: sketchmon.peer.v2.Shard.members:type_name -> sketchmon.peer.v2.ShardMember
+	13,  // 10: sketchmon.peer.v2.Recoveries.branches:type_name -> sketchmon.peer.v2.Branch
+	14,  // 11: sketchmon.peer.v2.Recoveries.activations:type_name -> sketchmon.peer.v2.ShardActivation
+	15,  // 12: sketchmon.peer.v2.Recoveries.blind_spans:type_name -> sketchmon.peer.v2.BlindSpan
+	14,  // 13: sketchmon.peer.v2.RestoredShard.activation:type_name -> sketchmon.peer.v2.ShardActivation
+	16,  // 14: sketchmon.peer.v2.ActivationCommit.restored:type_name -> sketchmon.peer.v2.RestoredShard
+	10,  // 15: sketchmon.peer.v2.ActivationCommit.shards:type_name -> sketchmon.peer.v2.Shard
+	9,   // 16: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
+	55,  // 17: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
+	26,  // 18: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
+	70,  // 19: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
+	1,   // 20: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
+	29,  // 21: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
+	71,  // 22: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
+	34,  // 23: sketchmon.peer.v2.MinuteRevisions.minutes:type_name -> sketchmon.peer.v2.MinuteRevision
+	75,  // 24: sketchmon.peer.v2.ShardStatistics.statistics:type_name -> sketchmon.plan.v1.Statistics
+	38,  // 25: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	72,  // 26: sketchmon.peer.v2.CatalogConfirmation.future_summaries:type_name -> sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry
+	42,  // 27: sketchmon.peer.v2.FutureSummaries.epochs:type_name -> sketchmon.peer.v2.EdgeSpan
+	42,  // 28: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
+	38,  // 29: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
+	38,  // 30: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	76,  // 31: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	77,  // 32: sketchmon.peer.v2.PullCalls.requests:type_name -> sketchmon.query.v1.PullRequest
+	78,  // 33: sketchmon.peer.v2.PullReplies.replies:type_name -> sketchmon.query.v1.PullReply
+	38,  // 34: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	79,  // 35: sketchmon.peer.v2.DrawRequest.subset:type_name -> sketchmon.query.v1.Subset
+	38,  // 36: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
+	80,  // 37: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	76,  // 38: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
+	80,  // 39: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
+	81,  // 40: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	59,  // 41: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
+	82,  // 42: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	38,  // 43: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
+	83,  // 44: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
+	84,  // 45: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	66,  // 46: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
+	73,  // 47: sketchmon.peer.v2.Amendment.spans:type_name -> sketchmon.peer.v2.Amendment.Span
+	41,  // 48: sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry.value:type_name -> sketchmon.peer.v2.FutureSummaries
+	85,  // 49: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	86,  // 50: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	59,  // 51: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	60,  // 52: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	86,  // 53: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	6,   // 54: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	6,   // 55: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	7,   // 56: sketchmon.peer.v2.Coordinator.ReadChangeChunk:input_type -> sketchmon.peer.v2.ChangeChunkRequest
+	23,  // 57: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	38,  // 58: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	39,  // 59: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	39,  // 60: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	86,  // 61: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	19,  // 62: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	20,  // 63: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	21,  // 64: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	17,  // 65: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.ActivationCommit
+	1,   // 66: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	27,  // 67: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 68: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 69: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 70: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 71: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	64,  // 72: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
+	64,  // 73: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
+	66,  // 74: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
+	65,  // 75: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
+	1,   // 76: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,   // 77: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,   // 78: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	28,  // 79: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
+	1,   // 80: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,   // 81: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,   // 82: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	25,  // 83: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
+	68,  // 84: sketchmon.peer.v2.Coordinator.CommitAmendment:input_type -> sketchmon.peer.v2.Amendment
+	27,  // 85: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 86: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	30,  // 87: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,   // 88: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,   // 89: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	31,  // 90: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	32,  // 91: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	44,  // 92: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	63,  // 93: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	86,  // 94: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	56,  // 95: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
+	35,  // 96: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,   // 97: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,   // 98: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	36,  // 99: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	48,  // 100: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	48,  // 101: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
+	48,  // 102: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
+	51,  // 103: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	49,  // 104: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
+	38,  // 105: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	1,   // 106: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:input_type -> sketchmon.peer.v2.JSON
+	55,  // 107: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	57,  // 108: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	86,  // 109: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
+	1,   // 110: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	45,  // 111: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,   // 112: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	57,  // 113: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	58,  // 114: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,   // 115: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	61,  // 116: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	61,  // 117: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	6,   // 118: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	86,  // 119: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,   // 120: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	8,   // 121: sketchmon.peer.v2.Coordinator.ReadChangeChunk:output_type -> sketchmon.peer.v2.ChangeChunk
+	24,  // 122: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	40,  // 123: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.CatalogConfirmation
+	43,  // 124: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	43,  // 125: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	9,   // 126: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	18,  // 127: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	9,   // 128: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	86,  // 129: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	22,  // 130: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	86,  // 131: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,   // 132: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,   // 133: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	86,  // 134: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	86,  // 135: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	86,  // 136: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	86,  // 137: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
+	86,  // 138: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
+	86,  // 139: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
+	67,  // 140: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
+	1,   // 141: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,   // 142: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,   // 143: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	86,  // 144: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
+	1,   // 145: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	86,  // 146: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	86,  // 147: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	25,  // 148: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
+	86,  // 149: sketchmon.peer.v2.Coordinator.CommitAmendment:output_type -> google.protobuf.Empty
+	1,   // 150: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	55,  // 151: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,   // 152: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	86,  // 153: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,   // 154: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	32,  // 155: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	86,  // 156: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	47,  // 157: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	87,  // 158: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,   // 159: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,   // 160: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,   // 161: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,   // 162: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	36,  // 163: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	37,  // 164: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	53,  // 165: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	54,  // 166: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
+	62,  // 167: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
+	52,  // 168: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	50,  // 169: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
+	53,  // 170: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	1,   // 171: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:output_type -> sketchmon.peer.v2.JSON
+	86,  // 172: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,   // 173: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	33,  // 174: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
+	1,   // 175: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	46,  // 176: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,   // 177: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,   // 178: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,   // 179: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	115, // [115:180] is the sub-list for method output_type
+	50,  // [50:115] is the sub-list for method input_type
+	50,  // [50:50] is the sub-list for extension type_name
+	49,  // [49:50] is the sub-list for extension extendee
+	0,   // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -5192,15 +5321,15 @@ func file_peerpb_peer_proto_init() {
 	if File_peerpb_peer_proto != nil {
 		return
 	}
-	file_peerpb_peer_proto_msgTypes[21].OneofWrappers = []any{}
-	file_peerpb_peer_proto_msgTypes[28].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[23].OneofWrappers = []any{}
+	file_peerpb_peer_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   72,
+			NumMessages:   74,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

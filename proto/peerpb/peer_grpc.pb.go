@@ -27,6 +27,7 @@ const (
 	Coordinator_ReadCatalogVersion_FullMethodName        = "/sketchmon.peer.v2.Coordinator/ReadCatalogVersion"
 	Coordinator_WaitForCatalog_FullMethodName            = "/sketchmon.peer.v2.Coordinator/WaitForCatalog"
 	Coordinator_ReadChanges_FullMethodName               = "/sketchmon.peer.v2.Coordinator/ReadChanges"
+	Coordinator_ReadChangeChunk_FullMethodName           = "/sketchmon.peer.v2.Coordinator/ReadChangeChunk"
 	Coordinator_ReadCustomerMap_FullMethodName           = "/sketchmon.peer.v2.Coordinator/ReadCustomerMap"
 	Coordinator_ConfirmCatalog_FullMethodName            = "/sketchmon.peer.v2.Coordinator/ConfirmCatalog"
 	Coordinator_ConfirmFences_FullMethodName             = "/sketchmon.peer.v2.Coordinator/ConfirmFences"
@@ -107,6 +108,8 @@ type CoordinatorClient interface {
 	WaitForCatalog(ctx context.Context, in *CatalogVersion, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ReadChanges returns a page of the []catalog.Change that follow the version.
 	ReadChanges(ctx context.Context, in *CatalogVersion, opts ...grpc.CallOption) (*JSON, error)
+	// ReadChangeChunk returns a part of the JSON of the one catalog.Change that follows the version.
+	ReadChangeChunk(ctx context.Context, in *ChangeChunkRequest, opts ...grpc.CallOption) (*ChangeChunk, error)
 	ReadCustomerMap(ctx context.Context, in *CustomerMapRequest, opts ...grpc.CallOption) (*CustomerMap, error)
 	// ConfirmCatalog describes the shard's newest summaries, once it has the sender's catalog and so its fences.
 	ConfirmCatalog(ctx context.Context, in *Sender, opts ...grpc.CallOption) (*CatalogConfirmation, error)
@@ -284,6 +287,16 @@ func (c *coordinatorClient) ReadChanges(ctx context.Context, in *CatalogVersion,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JSON)
 	err := c.cc.Invoke(ctx, Coordinator_ReadChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ReadChangeChunk(ctx context.Context, in *ChangeChunkRequest, opts ...grpc.CallOption) (*ChangeChunk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeChunk)
+	err := c.cc.Invoke(ctx, Coordinator_ReadChangeChunk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -890,6 +903,8 @@ type CoordinatorServer interface {
 	WaitForCatalog(context.Context, *CatalogVersion) (*emptypb.Empty, error)
 	// ReadChanges returns a page of the []catalog.Change that follow the version.
 	ReadChanges(context.Context, *CatalogVersion) (*JSON, error)
+	// ReadChangeChunk returns a part of the JSON of the one catalog.Change that follows the version.
+	ReadChangeChunk(context.Context, *ChangeChunkRequest) (*ChangeChunk, error)
 	ReadCustomerMap(context.Context, *CustomerMapRequest) (*CustomerMap, error)
 	// ConfirmCatalog describes the shard's newest summaries, once it has the sender's catalog and so its fences.
 	ConfirmCatalog(context.Context, *Sender) (*CatalogConfirmation, error)
@@ -1030,6 +1045,9 @@ func (UnimplementedCoordinatorServer) WaitForCatalog(context.Context, *CatalogVe
 }
 func (UnimplementedCoordinatorServer) ReadChanges(context.Context, *CatalogVersion) (*JSON, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
+}
+func (UnimplementedCoordinatorServer) ReadChangeChunk(context.Context, *ChangeChunkRequest) (*ChangeChunk, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadChangeChunk not implemented")
 }
 func (UnimplementedCoordinatorServer) ReadCustomerMap(context.Context, *CustomerMapRequest) (*CustomerMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCustomerMap not implemented")
@@ -1330,6 +1348,24 @@ func _Coordinator_ReadChanges_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).ReadChanges(ctx, req.(*CatalogVersion))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ReadChangeChunk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeChunkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ReadChangeChunk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ReadChangeChunk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ReadChangeChunk(ctx, req.(*ChangeChunkRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2408,6 +2444,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadChanges",
 			Handler:    _Coordinator_ReadChanges_Handler,
+		},
+		{
+			MethodName: "ReadChangeChunk",
+			Handler:    _Coordinator_ReadChangeChunk_Handler,
 		},
 		{
 			MethodName: "ReadCustomerMap",

@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/member"
 	"github.com/rivermark/sketchmon/internal/coordinator/peercall"
+	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/errortype"
 	"github.com/rivermark/sketchmon/internal/stats/coverage"
@@ -162,7 +163,7 @@ func (a *Admin) commitCustomerMap(ctx context.Context, request *peerpb.Customers
 		described.Reassignments = append(described.Reassignments, catalog.NewReassignment(unsplitDigest, roaring.New(), roaring.New()))
 	}
 	encoded := next.Encode()
-	if err := a.syncer.proposeCustomerMap(ctx, described.Digest, encoded); err != nil {
+	if err := a.syncer.startUpload().proposeChunks(ctx, store.EncodeCustomerMap(described.Digest, encoded)...); err != nil {
 		return nil, err
 	}
 	return a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (change catalog.Change, err error) {

@@ -40,14 +40,12 @@ func (s *Syncer) syncCatalog(ctx context.Context, source peerpb.CoordinatorClien
 	}
 }
 
-// runSlowSyncs serves slowSyncs until ctx ends.
+// runSlowSyncs serves slowSyncs until ctx ends. syncTimeout limits each call and proposal of a copy, and not all of them.
 func (s *Syncer) runSlowSyncs(ctx context.Context) {
 	for {
 		select {
 		case request := <-s.slowSyncs:
-			syncContext, cancel := context.WithTimeout(ctx, syncTimeout)
-			request.result <- s.syncChanges(syncContext, request.source, true)
-			cancel()
+			request.result <- s.syncChanges(ctx, request.source, true)
 		case <-ctx.Done():
 			return
 		}
@@ -60,7 +58,7 @@ func (s *Syncer) syncChanges(ctx context.Context, source peerpb.CoordinatorClien
 		// The seal is read first, so the source is of a generation that it admits.
 		state := s.store.State()
 		current := state.Catalog
-		changes, err := s.fetchChanges(ctx, source, current.Version())
+		changes, err := s.fetchChanges(ctx, source, current.Version(), mayBeSlow)
 		if err != nil || len(changes) == 0 {
 			return err
 		}
@@ -81,20 +79,33 @@ func (s *Syncer) syncChanges(ctx context.Context, source peerpb.CoordinatorClien
 }
 
 // fetchChanges returns a page of the changes of source that follow version.
-func (s *Syncer) fetchChanges(ctx context.Context, source peerpb.CoordinatorClient, version uint64) ([]catalog.Change, error) {
-	request := &peerpb.CatalogVersion{Version: version, FeatureVersion: uint32(s.store.State().FeatureVersion)}
-	return peercall.ReadChanges.Call(ctx, source, request)
+func (s *Syncer) fetchChanges(ctx context.Context, source peerpb.CoordinatorClient, version uint64, mayBeSlow bool) ([]catalog.Change, error) {
+	request := &peerpb.CatalogVersion{Version: version, FeatureVersion: uint32(s.store.State().FeatureVersion), AcceptsChunks: true}
+	callContext, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	changes, err := peercall.ReadChanges.Call(callContext, source, request)
+	if err != nil || len(changes) == 0 || changes[0].Version != 0 {
+		return changes, err
+	} else if !mayBeSlow {
+		return nil, errSlowSync
+	}
+	changes[0], err = fetchChunkedChange(ctx, source, request)
+	return changes, err
 }
 
 func (s *Syncer) proposeSyncedChanges(ctx context.Context, seal uint64, changes []catalog.Change, mayBeSlow bool) error {
 	commands, err := s.store.EncodeCopy(changes, s.readCurrentEpoch(), seal)
-	if err == nil && len(commands) > 1 && !mayBeSlow {
+	if err != nil {
+		return err
+	}
+	last := len(commands) - 1
+	if last > 0 && !mayBeSlow {
 		return errSlowSync
 	}
-	for index := 0; err == nil && index < len(commands); index++ {
-		err = s.log.ProposeCommand(ctx, commands[index])
+	if err := s.startUpload().proposeChunks(ctx, commands[:last]...); err != nil {
+		return err
 	}
-	return err
+	return s.proposeWithTimeout(ctx, commands[last])
 }
 
 // retireForeignLog makes this shard a copy, because the cluster's log lacks its version of the catalog. It returns that reason.
@@ -121,17 +132,18 @@ func (s *Syncer) syncCustomerMaps(ctx context.Context, source peerpb.Coordinator
 
 // syncCustomerMap skips the chunks that an earlier call or another member has stored.
 func (s *Syncer) syncCustomerMap(ctx context.Context, source peerpb.CoordinatorClient, digest uint64) error {
-	for index := uint64(0); ; index++ {
+	for index, upload := uint64(0), s.startUpload(); ; index++ {
 		if stored, err := s.store.ReadCustomerMapChunk(digest, index); err != nil {
 			return err
 		} else if stored != nil {
 			continue
 		}
-		reply, err := source.ReadCustomerMap(ctx, &peerpb.CustomerMapRequest{Digest: digest, ChunkIndex: &index})
-		if err != nil || len(reply.Encoded) == 0 {
+		callContext, cancel := context.WithTimeout(ctx, syncTimeout)
+		reply, err := source.ReadCustomerMap(callContext, &peerpb.CustomerMapRequest{Digest: digest, ChunkIndex: &index})
+		if cancel(); err != nil || len(reply.Encoded) == 0 {
 			return err
 		}
-		if err := s.log.ProposeCommand(ctx, store.EncodeCustomerMapChunk(digest, index, reply.Encoded)); err != nil {
+		if err := upload.proposeChunks(ctx, store.EncodeCustomerMapChunk(digest, index, reply.Encoded)); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@
 package catalogsync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,12 +113,21 @@ func (s *Syncer) ReadChanges(ctx context.Context, request *peerpb.CatalogVersion
 	if _, err := s.log.ReadState(ctx); err != nil {
 		return nil, err
 	}
-	changes, err := s.store.ReadChanges(request.Version, syncPageBytes)
-	// This follows the read, during which the version can rise.
-	if required := s.store.State().Catalog.FeatureVersion(); required > max(int(request.FeatureVersion), catalog.FirstFeatureVersion) {
-		return nil, errortype.Errorf(errortype.ErrConflict, "the catalog has feature version %d: upgrade every coordinator of the calling shard", required)
+	if request.GetAcceptsChunks() {
+		if isLarge, err := s.store.IsLargeChange(request.GetVersion()); isLarge || err != nil {
+			return []catalog.Change{{}}, err
+		}
 	}
-	return changes, err
+	changes, err := s.store.ReadChanges(request.Version, syncPageBytes)
+	return changes, cmp.Or(s.checkCallerFeatures(request), err)
+}
+
+// checkCallerFeatures must follow a read of changes, during which the feature version can rise.
+func (s *Syncer) checkCallerFeatures(caller *peerpb.CatalogVersion) error {
+	if required := s.store.State().Catalog.FeatureVersion(); required > max(int(caller.GetFeatureVersion()), catalog.FirstFeatureVersion) {
+		return errortype.Errorf(errortype.ErrConflict, "the catalog has feature version %d: upgrade every coordinator of the calling shard", required)
+	}
+	return nil
 }
 
 // ReadCustomerMap implements peerpb.CoordinatorServer.
@@ -223,19 +233,6 @@ func (s *Syncer) proposeChange(ctx context.Context, change catalog.Change) error
 		return err
 	}
 	return s.log.ProposeCommand(ctx, command)
-}
-
-func (s *Syncer) proposeCustomerMap(ctx context.Context, digest uint64, encoded []byte) error {
-	commands, err := s.store.EncodeAbsentChunks(digest, encoded)
-	if err != nil {
-		return err
-	}
-	for _, command := range commands {
-		if err := s.log.ProposeCommand(ctx, command); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // ReadCatalog returns the newest catalog, or this shard's copy if the first shard is unreachable.

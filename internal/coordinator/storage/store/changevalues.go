@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -141,6 +142,35 @@ func scanEncodedChanges(db *pebble.DB, afterVersion uint64, visit func(version u
 	return err
 }
 
+// ReadChangeChunk returns the value at offset of the change that follows previousVersion, or nil if it has none. The values, joined, are its JSON.
+func (s *Store) ReadChangeChunk(previousVersion, offset uint64) (chunk []byte, _ error) {
+	db := s.db.Load()
+	err := scanRange(db, encodeKey(prefixChange, previousVersion+1), featureVersionKey, func(key, value []byte) (err error) {
+		if offset == 0 {
+			chunk = slices.Clone(value)
+		} else if chunk, err = readValue(db, encodeKey(prefixChange, decodeFirstField(key), offset)); errors.Is(err, ErrNotFound) {
+			err = nil
+		}
+		return cmp.Or(err, errStopScan)
+	})
+	return chunk, s.checkRead(err)
+}
+
+// IsLargeChange reports whether the change that follows previousVersion has values beyond maxInlineChangeBytes.
+func (s *Store) IsLargeChange(previousVersion uint64) (bool, error) {
+	chunk, err := s.ReadChangeChunk(previousVersion, maxInlineChangeBytes)
+	return chunk != nil, err
+}
+
+// HashChange returns the XXH64 of all values of the change that follows previousVersion.
+func (s *Store) HashChange(previousVersion uint64) (digest uint64, _ error) {
+	err := scanEncodedChanges(s.db.Load(), previousVersion, func(_ uint64, encoded []byte) error {
+		digest = xxhash.Sum64(encoded)
+		return errStopScan
+	})
+	return digest, s.checkRead(err)
+}
+
 // EncodeCopy is EncodeCopiedChanges under seal, for changes of any size. The commands before the last stage large ones, as the chunks
 // of a customer map. They omit those that s has, so that a repeated copy continues an interrupted one.
 func (s *Store) EncodeCopy(changes []catalog.Change, currentEpoch traffic.Epoch, seal uint64) ([][]byte, error) {
@@ -182,6 +212,5 @@ func (u *update) applyStagedChanges(payload []byte) error {
 	if err := u.applyDecodedChanges(changes, true, 0); err != nil || u.result.Err != nil {
 		return err
 	}
-	first := encodeKey(prefixCustomerMap, digest)
-	return u.batch.DeleteRange(first, append(encodeKey(prefixCustomerMap, digest), 0xff), nil)
+	return u.deleteChunks(digest)
 }

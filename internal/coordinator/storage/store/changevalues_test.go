@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -140,13 +142,26 @@ func TestInterruptedCopyContinuesAndNeverAppliesInPart(t *testing.T) {
 	}
 }
 
-// A new shard fetches such a page in one message, so it cannot copy a catalog of over peer.MaxMessageBytes.
-func TestKnownBugPageOfChangesHasAWholeSnapshot(t *testing.T) {
-	const pageBytes = 1 << 10
+func TestLargeSnapshotIsReadInChunks(t *testing.T) {
 	s := newVersionedStore(t, 1, catalog.FifthFeatureVersion)
-	s.change(catalog.Change{IsSnapshot: true, AlertRules: buildRules(1, 100*pageBytes)})
-	changes, err := s.ReadChanges(0, pageBytes)
-	if s.check(err); len(changes) != 1 || len(changes[0].AlertRules.Config) < 100*pageBytes {
-		t.Error("a snapshot is read in pages: delete this test and its known issue")
+	expected := buildRules(1, maxInlineChangeBytes)
+	s.change(catalog.Change{IsSnapshot: true, AlertRules: expected})
+	s.change(catalog.Change{})
+	var encoded []byte
+	for chunk := []byte{}; chunk != nil; encoded = append(encoded, chunk...) {
+		var err error
+		if chunk, err = s.ReadChangeChunk(0, uint64(len(encoded))); err != nil || len(chunk) > changeValueBytes {
+			t.Fatalf("a chunk has %d bytes, %v", len(chunk), err)
+		}
+	}
+	var actual catalog.Change
+	digest, err := s.HashChange(0)
+	if s.check(errors.Join(err, json.Unmarshal(encoded, &actual))); digest != xxhash.Sum64(encoded) || !reflect.DeepEqual(actual.AlertRules, expected) {
+		t.Errorf("the chunks have %d bytes and the digest %x, expected the snapshot and %x", len(encoded), xxhash.Sum64(encoded), digest)
+	}
+	for version, expected := range []bool{true, false, false} {
+		if isLarge, err := s.IsLargeChange(uint64(version)); isLarge != expected || err != nil {
+			t.Errorf("IsLargeChange(%d) = %t, %v", version, isLarge, err)
+		}
 	}
 }

@@ -26,6 +26,7 @@ const (
 	commandPendingAmendment = 21
 	commandRows             = 70
 
-	// This needs feature version 5.
+	// These need feature version 5.
 	commandStagedChanges = 13
+	commandStagedChunk   = 14
 )

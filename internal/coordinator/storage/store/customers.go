@@ -11,8 +11,12 @@ import (
 	"github.com/rivermark/sketchmon/internal/catalog"
 )
 
-// customerMapChunkBytes keeps a large map from delaying the summaries behind it in the log.
-const customerMapChunkBytes = 1 << 20
+const (
+	// customerMapChunkBytes keeps a large map from delaying the summaries behind it in the log.
+	customerMapChunkBytes = 1 << 20
+	// chunkKeyBytes is the size of the digest and the index in the command of a chunk.
+	chunkKeyBytes = 16
+)
 
 // EncodeCustomerMap returns the commands that store an encoded customer map. The next
 // change of schema deletes the map unless a current or future schema names it.
@@ -53,11 +57,10 @@ func (s *Store) ReadCustomerMapChunk(digest, index uint64) ([]byte, error) {
 }
 
 func (u *update) addCustomerMapChunk(payload []byte) error {
-	const keyBytes = 16
-	if len(payload) < keyBytes {
+	if len(payload) < chunkKeyBytes {
 		return u.refuse(errMalformedCommand)
 	}
-	return u.batch.Set(append([]byte{prefixCustomerMap}, payload[:keyBytes]...), payload[keyBytes:], nil)
+	return u.batch.Set(append([]byte{prefixCustomerMap}, payload[:chunkKeyBytes]...), payload[chunkKeyBytes:], nil)
 }
 
 func (u *update) deleteUnusedCustomerMaps() error {
@@ -82,10 +85,19 @@ func (s *Store) ReadCustomerMap(digest uint64) ([]byte, error) {
 
 // readChunks returns the stored chunks that have digest, joined.
 func readChunks(db *pebble.DB, digest uint64) (encoded []byte, _ error) {
-	lower := encodeKey(prefixCustomerMap, digest)
-	err := scanRange(db, lower, append(slices.Clone(lower), 0xff), func(_, chunk []byte) error {
+	lower, upper := encodeChunkRange(digest)
+	err := scanRange(db, lower, upper, func(_, chunk []byte) error {
 		encoded = append(encoded, chunk...)
 		return nil
 	})
 	return encoded, err
+}
+
+func (u *update) deleteChunks(digest uint64) error {
+	lower, upper := encodeChunkRange(digest)
+	return u.batch.DeleteRange(lower, upper, nil)
+}
+
+func encodeChunkRange(digest uint64) (lower, upper []byte) {
+	return encodeKey(prefixCustomerMap, digest), append(encodeKey(prefixCustomerMap, digest), 0xff)
 }

@@ -153,6 +153,8 @@ func (s *Store) ApplyCommand(stored segment.Command, batch *pebble.Batch) (any, 
 		err = update.applyRetirement(payload)
 	case commandCustomerMapChunk:
 		err = update.addCustomerMapChunk(payload)
+	case commandStagedChunk:
+		err = update.addStagedChunk(payload)
 	case commandPendingJoin:
 		err = update.addPendingJoin(payload)
 	case commandPendingAmendment:
