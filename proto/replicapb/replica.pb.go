@@ -163,7 +163,9 @@ type Envelope struct {
 	IsInactive bool `protobuf:"varint,16,opt,name=is_inactive,json=isInactive,proto3" json:"is_inactive,omitempty"`
 	// In a heartbeat and its response, the share of the time in which the sender's process cannot run.
 	// Release 94e35a2e omits it.
-	StallPercent  *uint32 `protobuf:"varint,17,opt,name=stall_percent,json=stallPercent,proto3,oneof" json:"stall_percent,omitempty"`
+	StallPercent *uint32 `protobuf:"varint,17,opt,name=stall_percent,json=stallPercent,proto3,oneof" json:"stall_percent,omitempty"`
+	// In the response to a heartbeat, the cores that the sender's process may use. Releases before feature version 5 omit it.
+	CoreCount     uint32 `protobuf:"varint,18,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *Envelope) GetIsInactive() bool {
 func (x *Envelope) GetStallPercent() uint32 {
 	if x != nil && x.StallPercent != nil {
 		return *x.StallPercent
+	}
+	return 0
+}
+
+func (x *Envelope) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
 	}
 	return 0
 }
@@ -1061,7 +1070,7 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\x17replicapb/replica.proto\x12\x14sketchmon.replica.v2\"\x06\n" +
 	"\x04Done\"\x12\n" +
 	"\x10KeepAliveRequest\"\x0f\n" +
-	"\rBackupRequest\"\xb7\x05\n" +
+	"\rBackupRequest\"\xd6\x05\n" +
 	"\bEnvelope\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1e\n" +
 	"\n" +
@@ -1085,7 +1094,9 @@ const file_replicapb_replica_proto_rawDesc = "" +
 	"\x04last\x18\x0f \x01(\v2\x1e.sketchmon.replica.v2.PositionR\x04last\x12\x1f\n" +
 	"\vis_inactive\x18\x10 \x01(\bR\n" +
 	"isInactive\x12(\n" +
-	"\rstall_percent\x18\x11 \x01(\rH\x00R\fstallPercent\x88\x01\x01B\x10\n" +
+	"\rstall_percent\x18\x11 \x01(\rH\x00R\fstallPercent\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x12 \x01(\rR\tcoreCountB\x10\n" +
 	"\x0e_stall_percent\"\xcc\x01\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12E\n" +

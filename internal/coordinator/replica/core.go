@@ -76,6 +76,8 @@ type peer struct {
 	last         position
 	// stallPercent is from its last heartbeat or response to one. It is nil for a member of release 94e35a2e.
 	stallPercent *uint32
+	// coreCount is from its last response to a heartbeat, or 0.
+	coreCount uint32
 }
 
 // core is one member's protocol logic. It has no goroutine, clock or I/O: the

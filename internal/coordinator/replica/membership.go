@@ -154,7 +154,7 @@ func (c *core) recordSender(envelope *replicapb.Envelope) {
 		sender.last = decodePosition(envelope.Last)
 	}
 	if envelope.StallPercent != nil || envelope.Probe != nil {
-		sender.stallPercent = envelope.StallPercent
+		sender.stallPercent, sender.coreCount = envelope.StallPercent, envelope.CoreCount
 	}
 	c.peers[envelope.FromId] = sender
 }

@@ -63,26 +63,30 @@ func (c *core) listPreferredIDs() (ids []uint64) {
 
 func (c *core) transferToPreferred(excludedNames ...string) bool {
 	ownPercent := c.stalls.measurePercent()
-	isSlow := c.stalls.isSlow()
+	isSlow := c.stalls.isSlow() || c.isUndersized()
 	// A slow leader reads its followers' reports late, so they need only have what was committed at its last check.
 	minIndex := c.log.hardState.commit
 	if isSlow {
 		minIndex = c.leadership.placementIndex
 	}
 	c.leadership.placementIndex = c.log.hardState.commit
-	// A successor must have a rank below bestRank, and a stallPercent below percentLimit.
-	bestRank, percentLimit := c.rankMember(c.self.Name), uint32(maxPreferredPercent)
+	// A successor must have a rank below bestRank, a stallPercent below percentLimit, and minCoreCount cores.
+	bestRank, percentLimit, minCoreCount := c.rankMember(c.self.Name), uint32(maxPreferredPercent), min(uint32(math.Ceil(c.stalls.usedCores)), c.stalls.coreCount)
 	switch {
 	case slices.Contains(excludedNames, c.self.Name):
-		bestRank, percentLimit = math.MaxInt, math.MaxUint32
+		bestRank, percentLimit, minCoreCount = math.MaxInt, math.MaxUint32, 0
+	case c.stalls.isSlow():
+		bestRank, percentLimit, minCoreCount = math.MaxInt, ownPercent-successorMarginPercent, 0
 	case isSlow:
-		bestRank, percentLimit = math.MaxInt, ownPercent-successorMarginPercent
+		bestRank, minCoreCount = math.MaxInt, successorCoreFactor*c.stalls.coreCount
 	}
 	successorID := raft.None
 	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
 		follower := c.peers[id]
 		rank := c.rankMember(follower.name)
-		isBetter := rank < bestRank && (follower.stallPercent == nil || *follower.stallPercent < percentLimit)
+		// A member of an earlier release states no cores, and is taken for an equal.
+		hasCores := cmp.Or(follower.coreCount, c.stalls.coreCount) >= minCoreCount
+		isBetter := rank < bestRank && hasCores && (follower.stallPercent == nil || *follower.stallPercent < percentLimit)
 		if isBetter && c.isReadyToLead(follower, progress, minIndex) && !slices.Contains(excludedNames, follower.name) {
 			successorID, bestRank = id, rank
 		}
@@ -92,11 +96,21 @@ func (c *core) transferToPreferred(excludedNames ...string) bool {
 	case isSlow:
 		c.stalls.startHold()
 		c.logger.Warn("transferring leadership because this process gets little run time; check the machine's load and the CPU quota",
-			"member", name, "stall_percent", ownPercent, "hold_duration", c.stalls.holdDuration)
+			"member", name, "stall_percent", ownPercent, "core_count", c.stalls.coreCount, "hold_duration", c.stalls.holdDuration)
 	default:
 		c.logger.Info("transferring leadership to a preferred member", "member", name)
 	}
 	return c.startTransfer(successorID)
+}
+
+// isUndersized reports whether this member is saturated, and another has successorCoreFactor times its cores.
+func (c *core) isUndersized() bool {
+	for id, member := range c.peers {
+		if c.stalls.isSaturated() && c.isActive(id) && member.coreCount > 0 && member.coreCount >= successorCoreFactor*c.stalls.coreCount {
+			return true
+		}
+	}
+	return false
 }
 
 // isReadyToLead reports whether follower is a stable voter that has applied nearly all entries up to minIndex.
@@ -104,7 +118,7 @@ func (c *core) isReadyToLead(follower peer, progress tracker.Progress, minIndex 
 	stableTick := follower.probeTick
 	// A gap in the contact with a slow leader may be that leader's own.
 	// A follower has had no reason to contact this member before the loss of their leader.
-	if isSurvivor := c.isPreviousLeaderAbsent() && follower.activeTick <= c.leadership.changeTick; !isSurvivor && !c.stalls.isSlow() {
+	if isSurvivor := c.isPreviousLeaderAbsent() && follower.activeTick <= c.leadership.changeTick; !isSurvivor && !c.stalls.isSlow() && !c.isUndersized() {
 		stableTick = max(stableTick, follower.activeTick)
 	}
 	hasCaughtUp := follower.appliedIndex > 0 && follower.appliedIndex+maxLagCount >= minIndex

@@ -107,7 +107,7 @@ func (c *core) sendRaft(message *raftpb.Message) {
 		envelope.SilenceMilliseconds = uint32(c.findLongestSilence()) * uint32(tickInterval.Milliseconds())
 		envelope.StallPercent = new(c.stalls.reportPercent())
 	case raftpb.MsgHeartbeatResp:
-		envelope.StallPercent = new(c.stalls.reportPercent())
+		envelope.StallPercent, envelope.CoreCount = new(c.stalls.reportPercent()), c.stalls.coreCount
 		// A leader that ignores StallPercent hands over only to a member that reports a recent AppliedIndex.
 		if c.peers[message.GetTo()].stallPercent != nil || *envelope.StallPercent < maxPreferredPercent {
 			envelope.AppliedIndex = c.applied.index

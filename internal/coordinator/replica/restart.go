@@ -227,7 +227,8 @@ func (c *core) logWaiting() {
 		return
 	}
 	_, names := c.matchReplies()
-	c.logger.Warn("waiting for replies from the other members; start them, or see `sketchmon recover --help`", "waiting_for", names)
+	c.logger.Warn("waiting for replies from the other members; start them, or see `sketchmon recover --help`. "+
+		"If they run, they have another cluster's data than this member, as when its directory is from a later `sketchmon init`", "waiting_for", names)
 }
 
 // annotateHeartbeat adds the position of the last entry that the receiver has

@@ -136,11 +136,48 @@ func TestEarlierReleaseDoesNotHandBackToASlowMember(t *testing.T) {
 	})
 }
 
+// The leader's load needs 4 cores. A quota stalls it, and a lack of cores only fills them.
+func TestSaturatedLeaderHandsOverOnlyToAMemberWithMoreCores(t *testing.T) {
+	for name, test := range map[string]struct {
+		coreCounts    [3]uint32
+		delay         time.Duration
+		expectedIndex int
+	}{
+		"quota":               {[3]uint32{2, 2, 8}, 50 * time.Millisecond, 2},
+		"few cores":           {[3]uint32{2, 8, 8}, 0, 1},
+		"equal members":       {[3]uint32{2, 2, 2}, 50 * time.Millisecond, 0},
+		"similar members":     {[3]uint32{2, 3, 3}, 0, 0},
+		"unsaturated leader":  {[3]uint32{8, 32, 32}, 0, 0},
+		"of earlier releases": {[3]uint32{2, 0, 0}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPlacementSeeds(t, func(s *simulation, _, _ *host) {
+				for range 60 {
+					for index, name := range s.leaderPreference {
+						s.findHost(name).process.step(func(c *core) {
+							sample := stallSample{elapsed: time.Second, coreCount: test.coreCounts[index]}
+							if c.isRaftLeader() && sample.coreCount < 4 {
+								sample.cpuTime, sample.delay = time.Duration(sample.coreCount)*(time.Second-10*test.delay), test.delay
+							} else if c.isRaftLeader() {
+								sample.cpuTime = 4 * time.Second
+							}
+							c.stalls.addSample(sample)
+						})
+					}
+					s.runTransfers(time.Second)
+				}
+				s.requireLeader(s.findHost(s.leaderPreference[test.expectedIndex]))
+				s.requireLeaderCount(1 + min(test.expectedIndex, 1))
+			})
+		})
+	}
+}
+
 func TestOnePauseOrOwnLoadMakesNoMemberSlow(t *testing.T) {
 	var paused, busy stalls
 	paused.addSample(stallSample{elapsed: time.Hour, delay: time.Hour})
 	for range 1000 {
-		busy.addSample(stallSample{elapsed: time.Second, delay: time.Second, isBusy: true})
+		busy.addSample(stallSample{elapsed: time.Second, delay: time.Second, cpuTime: time.Second, coreCount: 8})
 	}
 	if paused.measurePercent() >= slowPercent || busy.measurePercent() != 0 {
 		t.Errorf("stalled %d%% after a pause and %d%% under load, expected under %d%% and 0%%", paused.measurePercent(), busy.measurePercent(), slowPercent)
