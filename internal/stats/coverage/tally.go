@@ -211,6 +211,16 @@ type Expected struct {
 	CountEpochs    func(traffic.EdgeID) int
 }
 
+// nameGap returns gap with the name of the edge id, which history omits from very many gaps.
+func (e Expected) nameGap(id traffic.EdgeID, gap Gap) Gap {
+	if gap.Edge == "" {
+		if index, isFound := slices.BinarySearchFunc(e.Edges, id, func(edge traffic.Edge, id traffic.EdgeID) int { return cmp.Compare(edge.ID, id) }); isFound {
+			gap.Edge = e.Edges[index].Name
+		}
+	}
+	return gap
+}
+
 // Counted is a Tally that was checked against its roster. It is the form in which a shard sends its coverage.
 type Counted struct {
 	// Covered holds the edges that are covered in all of their epochs. Every other edge of the roster is in Missing.
@@ -292,7 +302,7 @@ func (t *Tally) Prove(expected Expected, isRange bool) Counted {
 	// A fixed order gives every coordinator the same rounding.
 	for _, id := range slices.Sorted(maps.Keys(t.Missing)) {
 		addSilentUpTo(id)
-		gap := t.Missing[id]
+		gap := expected.nameGap(id, t.Missing[id])
 		t.Covered.Remove(uint32(id))
 		addGap(id, gap, t.Loads[id])
 		// An edge that has just joined can be in a table, and not yet in the catalog of the query.
@@ -301,6 +311,11 @@ func (t *Tally) Prove(expected Expected, isRange bool) Counted {
 		}
 	}
 	addSilentUpTo(math.MaxUint32)
+	for id, gap := range t.Degraded {
+		if gap.Edge == "" {
+			t.Degraded[id] = expected.nameGap(id, gap)
+		}
+	}
 	if t.completeCounted(&counted, expected, isRange); isRange {
 		counted.DegradedIDs = slices.Sorted(maps.Keys(t.Degraded))
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rivermark/sketchmon/internal/catalog"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/stats/aggregate"
@@ -115,18 +117,47 @@ func measureGapCommands(t *testing.T, edgeCount int) (tableBytes, idleBytes int)
 	return maxSplitCommandBytes + len(header) + maxWholeWriteEntryCount*maxEntryBytes, maxSplitCommandBytes + len(idle.data)
 }
 
+// The largest documented fleet has 400,000 edges. The names of 65,000 are just within maxGapNameBytes.
 func TestGapsOfTheLargestShardFitACommand(t *testing.T) {
-	if tableBytes, idleBytes := measureGapCommands(t, 100_000); max(tableBytes, idleBytes) > replica.MaxCommandBytes {
-		t.Errorf("the commands for a table and for idle regions have %d and %d bytes, and the limit is %d", tableBytes, idleBytes, replica.MaxCommandBytes)
+	if testing.Short() {
+		t.Skip("encodes 100 MB of gaps")
+	}
+	for _, edgeCount := range []int{65_000, 400_000} {
+		if tableBytes, idleBytes := measureGapCommands(t, edgeCount); max(tableBytes, idleBytes) > replica.MaxCommandBytes {
+			t.Errorf("the commands for a table and for idle regions of %d edges have %d and %d bytes, and the limit is %d", edgeCount, tableBytes, idleBytes, replica.MaxCommandBytes)
+		}
 	}
 }
 
 // Nothing limits the edges of a shard, and history would retry this command for ever.
-func TestKnownBugIdleRegionsOfTwiceThatShardExceedACommand(t *testing.T) {
-	if testing.Short() {
-		t.Skip("encodes 120 MB of gaps")
+func TestKnownBugGapsOfAMillionEdgesExceedACommand(t *testing.T) {
+	const sampleCount = 70_000
+	_, idleBytes := measureGapCommands(t, sampleCount)
+	_, doubleBytes := measureGapCommands(t, 2*sampleCount)
+	if byteCount := (doubleBytes - idleBytes) * 1_000_000 / sampleCount; byteCount <= replica.MaxCommandBytes {
+		t.Errorf("the command has only %d bytes: delete this test and its known issue", byteCount)
 	}
-	if _, idleBytes := measureGapCommands(t, 200_000); idleBytes <= replica.MaxCommandBytes {
-		t.Errorf("the command has only %d bytes: delete this test and its known issue", idleBytes)
+}
+
+func TestGapsWithoutNamesAreNamedFromTheRoster(t *testing.T) {
+	edges, stored := make([]traffic.Edge, 1+maxGapNameBytes/catalog.MaxNameBytes), &table{coverage: coverage.NewTally()}
+	for index := range edges {
+		edges[index] = traffic.Edge{ID: traffic.EdgeID(1 + index), Name: fmt.Sprintf("%0*d", catalog.MaxNameBytes, index)}
+		if index == 0 {
+			stored.coverage.AddStatus(&edges[0], coverage.Status{})
+			stored.coverage.Degraded.Add(edges[0].ID, coverage.Gap{Edge: edges[0].Name, Reason: traffic.ReasonCountedLoss, EpochCount: 1})
+		} else {
+			stored.coverage.AddMissing(&edges[index], traffic.ReasonNoSummary, 1)
+		}
+	}
+	encoded, err := encodeHeader(stored, stored)
+	header := &historypb.Header{}
+	testkit.RequireNoError(t, errors.Join(err, proto.Unmarshal(encoded, header)))
+	decoded, _, err := decodeHeader(header, false)
+	testkit.RequireNoError(t, err)
+	counted := decoded.coverage.Prove(aggregate.NewRoster(edges).Expect(aggregate.Scope{}), true)
+	hasName := func(gap coverage.Gap, edge traffic.Edge) bool { return gap.Edge == edge.Name }
+	if len(encoded) > maxGapNameBytes || !slices.EqualFunc(slices.Concat(counted.Degraded, counted.Missing), edges, hasName) {
+		t.Errorf("the header has %d bytes, and the first gaps are %+v and %+v, expected no stored names and those of the roster", len(encoded), counted.Degraded, counted.Missing[0])
 	}
 }

@@ -13,6 +13,24 @@ import (
 	"github.com/rivermark/sketchmon/proto/historypb"
 )
 
+// maxGapNameBytes limits the edges' names in a header, and in the idle regions of a period. One command writes either.
+const maxGapNameBytes = 8 << 20
+
+// limitGapNames omits all names of lists if they exceed maxGapNameBytes. coverage.Tally.Prove takes them from the roster.
+func limitGapNames(lists ...[]*historypb.Gap) {
+	byteCount := 0
+	for _, gaps := range lists {
+		for _, gap := range gaps {
+			byteCount += len(gap.GetEdge())
+		}
+	}
+	if byteCount > maxGapNameBytes {
+		for _, gap := range slices.Concat(lists...) {
+			gap.Edge = ""
+		}
+	}
+}
+
 // encodeHeader describes t and its reduced copy, which is t itself if t is small.
 func encodeHeader(t, reduced *table) ([]byte, error) {
 	covered := t.coverage.Covered.Clone()
@@ -36,6 +54,7 @@ func encodeHeader(t, reduced *table) ([]byte, error) {
 		ReassignedBytes:   t.coverage.ReassignedVolume[coverage.BytesIndex],
 		ExemptCount:       uint32(t.coverage.ExemptCount),
 	}
+	limitGapNames(header.Missing, header.Degraded)
 	for _, gap := range header.Missing {
 		setGapLoad(gap, t.coverage.Loads[traffic.EdgeID(gap.EdgeId)])
 	}

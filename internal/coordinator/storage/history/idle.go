@@ -66,6 +66,11 @@ func containsRegion(sorted []string, region string) bool {
 
 // writeIdleRegions replaces the idle regions of p, whose stored marker is previous, and sets marker.HasIdleRegions.
 func (c *commandBuffer) writeIdleRegions(p period, idle idleRegions, marker, previous *historypb.Marker) error {
+	var lists [][]*historypb.Gap
+	for _, region := range slices.Concat(idle[:]...) {
+		lists = append(lists, region.GetMissing())
+	}
+	limitGapNames(lists...)
 	for index, regions := range idle {
 		direction := traffic.Direction(index)
 		if previous.GetHasIdleRegions() {
