@@ -20,6 +20,8 @@ import (
 const (
 	// windowBytes is static, which also turns off gRPC's bandwidth probes and their egress.
 	windowBytes = 1 << 20
+	// MaxReplyBytes limits a coordinator's message. The largest is the row table of a map with every customer ID.
+	MaxReplyBytes = 16 << 20
 	// MaxCustomerMapBytes limits a download.
 	MaxCustomerMapBytes = customer.MaxEncodedBytes
 )
@@ -39,6 +41,7 @@ func NewConnection(address string, socket net.Conn, tlsConfig *tls.Config) (*grp
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithReadBufferSize(0), // TLS already buffers
 		grpc.WithDisableRetry(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxReplyBytes)),
 	)
 }
 

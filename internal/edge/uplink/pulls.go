@@ -3,6 +3,8 @@ package uplink
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
 	"github.com/rivermark/sketchmon/proto/querypb"
@@ -11,7 +13,7 @@ import (
 const (
 	// maxUnsentReplyCount bounds the memory of a coordinator that does not read its stream.
 	maxUnsentReplyCount = 32
-	// maxBatchBytes limits the summaries of the replies in one message, unless it has only one.
+	// maxBatchBytes limits the replies in one message, unless it has only one.
 	maxBatchBytes = summary.MaxBytes / 4
 )
 
@@ -51,14 +53,20 @@ func (u *Uplink) submitPulls(l *link, requests []*querypb.PullRequest) {
 	}
 }
 
-// attachReplies moves the oldest unsent reply to message, with others of its batch. Uplink.mutex must be held.
+// attachReplies moves the oldest unsent reply to message, with others of its batch, unless the reports in message leave no room.
+// Uplink.mutex must be held.
 func (l *link) attachReplies(message *ingestpb.EdgeMessage) {
 	if len(l.unsentReplies) == 0 {
 		return
 	}
 	batch, count := l.unsentReplies[0], 1
-	for byteCount := len(batch[0].GetSummary()); count < len(batch); count++ {
-		if byteCount += len(batch[count].GetSummary()); byteCount > maxBatchBytes {
+	byteCount := proto.Size(batch[0])
+	if len(message.GetStandingReports()) > 0 && proto.Size(message)+max(byteCount, maxBatchBytes) > summary.MaxBytes {
+		l.wake()
+		return
+	}
+	for ; count < len(batch); count++ {
+		if byteCount += proto.Size(batch[count]); byteCount > maxBatchBytes {
 			break
 		}
 	}

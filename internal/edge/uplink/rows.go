@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rivermark/sketchmon/internal/edge/spool"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/ingestpb"
@@ -27,24 +29,30 @@ func (u *Uplink) newLeaderClient() (_ ingestpb.IngestClient, relayedAddress stri
 	return ingestpb.NewIngestClient(u.leader.connection), relayedAddress, nil
 }
 
-// SubmitRows sends sample rows to the leader, and waits until they are stored. It sends urgent ones directly if a relay fails to.
+// SubmitRows sends sample rows to the leader, and waits until they are stored. It sends them directly if they exceed
+// a relay's frame, and urgent ones if a relay fails to deliver them.
 func (u *Uplink) SubmitRows(ctx context.Context, request *rowpb.SubmitRequest) (*rowpb.SubmitResponse, error) {
 	client, relayedAddress, err := u.newLeaderClient()
 	if err != nil {
 		return nil, err
 	}
 	ctx = u.addCredential(ctx)
-	if relayedAddress == "" || !request.GetIsUrgent() {
-		return client.SubmitRows(ctx, request)
+	var response *rowpb.SubmitResponse
+	submitDirectly := func(client ingestpb.IngestClient) (err error) {
+		response, err = client.SubmitRows(ctx, request)
+		return err
 	}
-	relayContext, cancel := context.WithTimeout(ctx, urgentRelayTimeout)
-	defer cancel()
-	response, err := client.SubmitRows(relayContext, request)
-	if err != nil && ctx.Err() == nil {
-		err = u.callDirectly(ctx, relayedAddress, func(client ingestpb.IngestClient) (err error) {
-			response, err = client.SubmitRows(ctx, request)
-			return err
-		})
+	switch {
+	case relayedAddress != "" && proto.Size(request) > maxFeedBytes:
+		err = u.callDirectly(ctx, relayedAddress, submitDirectly)
+	case relayedAddress != "" && request.GetIsUrgent():
+		relayContext, cancel := context.WithTimeout(ctx, urgentRelayTimeout)
+		defer cancel()
+		if response, err = client.SubmitRows(relayContext, request); err != nil && ctx.Err() == nil {
+			err = u.callDirectly(ctx, relayedAddress, submitDirectly)
+		}
+	default:
+		response, err = client.SubmitRows(ctx, request)
 	}
 	return response, err
 }

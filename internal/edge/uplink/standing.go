@@ -12,7 +12,7 @@ import (
 const (
 	maxRetainedReportBytes = 2 << 20
 	// maxReportBytes limits the reports in one message. It exceeds the largest report.
-	maxReportBytes = 1 << 20
+	maxReportBytes = 3 << 19
 	// maxAttachedReportBytes limits those that share a message with a summary, which may have the largest size.
 	maxAttachedReportBytes = 512
 )
