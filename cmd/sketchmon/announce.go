@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivermark/sketchmon/internal/mitigation"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 func newAnnounceCommand() *cobra.Command {
@@ -49,7 +50,9 @@ func newAnnounceCommand() *cobra.Command {
 		if config.AllowedSources, err = mitigation.ParsePrefixes(*allowedSources); err != nil {
 			return fmt.Errorf("--allow-sources: %w", err)
 		}
-		config.ReadAlerts, config.Commands, config.Logger = s.client.Alerts, s.printer.Output, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		logOutput := wait.NewLogWriter(command.ErrOrStderr())
+		defer logOutput.Flush()
+		config.ReadAlerts, config.Commands, config.Logger = s.client.Alerts, s.printer.Output, slog.New(slog.NewTextHandler(logOutput, nil))
 		switch config.StatePath, config.IsDryRun = *statePath, !*shouldApply; {
 		case config.IsDryRun:
 			config.Logger.Info("this is a dry run; --apply prints the commands without the comment sign")

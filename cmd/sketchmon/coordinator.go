@@ -20,7 +20,7 @@ func newCoordinatorCommand() *cobra.Command {
 				return err
 			}
 		}
-		return coordinator.Run(command.Context(), config, coordinator.Options{})
+		return coordinator.Run(command.Context(), config, coordinator.Options{StopTimeout: coordinator.ProcessStopTimeout})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 func newRootCommand() *cobra.Command {
@@ -70,13 +72,17 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 
 func main() {
 	cobra.EnableCommandSorting = false
+	logOutput := wait.NewLogWriter(os.Stderr)
+	log.SetOutput(logOutput) // slog.Default writes to it.
 	replica.HandleFatalError = func(err error) {
-		fmt.Fprintln(os.Stderr, "sketchmon: storage failed:", err)
+		fmt.Fprintln(logOutput, "sketchmon: storage failed:", err)
+		logOutput.Flush()
 		os.Exit(1)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := executeCommand(ctx, newRootCommand(), os.Args[1:])
 	stop()
+	logOutput.Flush()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "sketchmon:", err)
 	}

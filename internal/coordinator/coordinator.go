@@ -35,6 +35,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/panicguard"
 	"github.com/rivermark/sketchmon/internal/traffic"
+	"github.com/rivermark/sketchmon/internal/wait"
 )
 
 // Options holds the dependencies of Run. Each may be nil.
@@ -50,7 +51,16 @@ type Options struct {
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	// FileSystem holds the data directory. Nil selects the operating system's.
 	FileSystem vfs.FS
+	// StopTimeout, unless 0, makes Run return ErrStopTimeout that long after the end of its context.
+	// The coordinator then still holds its data directory, so the process should exit.
+	StopTimeout time.Duration
 }
+
+// ProcessStopTimeout is the Options.StopTimeout of the commands. It is less than the 30 s that Kubernetes waits.
+const ProcessStopTimeout = 25 * time.Second
+
+// ErrStopTimeout indicates a stop that has outlasted Options.StopTimeout.
+var ErrStopTimeout = errors.New("the coordinator has not closed its data directory in time; check its disk")
 
 // applyDefaults returns o with a value for each dependency but FileSystem.
 func (o Options) applyDefaults() Options {
@@ -103,6 +113,21 @@ type handlers struct {
 // Run serves until ctx ends, and then returns nil. It returns an error if a listener
 // or the disk fails. After corruption it rejoins the shard with an empty replica.
 func Run(ctx context.Context, config Config, options Options) error {
+	if options.StopTimeout == 0 {
+		return runUntilStopped(ctx, config, options)
+	}
+	running := wait.StartCall(func() (struct{}, error) { return struct{}{}, runUntilStopped(ctx, config, options) })
+	if _, err := running.Wait(ctx); ctx.Err() == nil {
+		return err
+	}
+	_, err := running.WaitFor(options.StopTimeout)
+	if errors.Is(err, wait.ErrTimeout) {
+		return ErrStopTimeout
+	}
+	return err
+}
+
+func runUntilStopped(ctx context.Context, config Config, options Options) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}

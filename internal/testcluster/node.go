@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"sync/atomic"
@@ -22,6 +23,8 @@ type Node struct {
 	Config coordinator.Config
 	// Client has the admin token, and calls only this coordinator.
 	Client *client.Client
+	// StopTimeout is that of coordinator.Options. After a Stop that it has ended, Start must wait for the disk.
+	StopTimeout time.Duration
 
 	cluster *Cluster
 	// endpoint names the source of the node's connections. A drill shares Config.Name with the node that it copies.
@@ -70,11 +73,12 @@ func (n *Node) Start() {
 	config, done := n.Config, make(chan error, 1)
 	n.cancel, n.done = cancel, done
 	options := coordinator.Options{
-		Logger:     n.cluster.Logger,
-		Now:        n.ReadClock,
-		Listen:     n.cluster.network.Listen,
-		Dial:       n.cluster.network.newDialer(n.endpoint),
-		FileSystem: sizedFS{stallingFS{n.fileSystem, &n.syncResumeTime, &n.cluster.syncLimit}, &n.diskUsage},
+		StopTimeout: n.StopTimeout,
+		Logger:      n.cluster.Logger,
+		Now:         n.ReadClock,
+		Listen:      n.cluster.network.Listen,
+		Dial:        n.cluster.network.newDialer(n.endpoint),
+		FileSystem:  sizedFS{stallingFS{n.fileSystem, &n.syncResumeTime, &n.cluster.syncLimit}, &n.diskUsage},
 	}
 	go func() { done <- coordinator.Run(ctx, config, options) }()
 }
@@ -90,7 +94,7 @@ func (n *Node) Stop() {
 	}
 	n.cancel()
 	n.cancel = nil
-	if err := <-n.done; err != nil {
+	if err := <-n.done; err != nil && !errors.Is(err, coordinator.ErrStopTimeout) {
 		n.cluster.t.Errorf("coordinator %s: %v", n.endpoint, err)
 	}
 }

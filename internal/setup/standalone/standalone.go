@@ -54,10 +54,11 @@ func Run(ctx context.Context, options Options) error {
 	defer cancel()
 	// The coordinator outlives ctx until the edge has stopped.
 	coordinatorContext, stopCoordinator := context.WithCancel(context.WithoutCancel(ctx))
-	coordinatorResult := make(chan error, 1)
+	coordinatorResult, logOutput := make(chan error, 1), wait.NewLogWriter(options.Log)
+	defer logOutput.Flush()
 	go func() {
-		logger := slog.New(slog.NewTextHandler(options.Log, &slog.HandlerOptions{Level: slog.LevelWarn}))
-		coordinatorResult <- coordinator.Run(coordinatorContext, config, coordinator.Options{Logger: logger})
+		logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		coordinatorResult <- coordinator.Run(coordinatorContext, config, coordinator.Options{Logger: logger, StopTimeout: coordinator.ProcessStopTimeout})
 		cancel()
 	}()
 	edgeErr := runEdge(ctx, files, config, options)
