@@ -93,6 +93,10 @@ func setEnrollAction(command *cobra.Command, listEdges func(arguments []string) 
 		for index := range edges {
 			edges[index].Layer = layer
 		}
+		earlier, err := s.client.Roster(ctx)
+		if err != nil {
+			return err
+		}
 		enrollments, err := s.client.Enroll(ctx, edges, *directory)
 		if err != nil {
 			return err
@@ -104,10 +108,32 @@ func setEnrollAction(command *cobra.Command, listEdges func(arguments []string) 
 		if len(labels) > 0 {
 			command.PrintErrf("Set the labels %s.\n", strings.Join(slices.Sorted(maps.Keys(labels)), ", "))
 		}
-		subject, path := describeEdges(enrollments, *directory)
-		_, err = fmt.Fprintf(s.printer.Output, "Enrolled %s. Answers are partial until each enrolled edge runs with its credential: %s\n", subject, path)
+		_, err = fmt.Fprint(s.printer.Output, describeEnrollment(enrollments, earlier, *directory))
 		return err
 	})
+}
+
+// describeEnrollment tells the new edges among enrollments from those that the roster earlier has.
+func describeEnrollment(enrollments []api.Enrollment, earlier []traffic.Edge, directory string) (text string) {
+	wasEnrolled := map[traffic.EdgeID]bool{}
+	for _, edge := range earlier {
+		wasEnrolled[edge.ID] = true
+	}
+	var added, repeated []api.Enrollment
+	for _, enrollment := range enrollments {
+		if wasEnrolled[enrollment.ID] {
+			repeated = append(repeated, enrollment)
+		} else {
+			added = append(added, enrollment)
+		}
+	}
+	if subject, path := describeEdges(added, directory); len(added) > 0 || len(repeated) == 0 {
+		text = fmt.Sprintf("Enrolled %s. Answers are partial until each enrolled edge runs with its credential: %s\n", subject, path)
+	}
+	if subject, path := describeEdges(repeated, directory); len(repeated) > 0 {
+		text += fmt.Sprintf("Already enrolled: %s, with the credential %s\n", subject, path)
+	}
+	return text
 }
 
 func newFleetUpdateCommand() *cobra.Command {

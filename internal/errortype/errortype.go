@@ -35,6 +35,8 @@ var (
 	ErrPullLimited = Errorf(ErrUnavailable, "too many pulls")
 	// ErrPeerUnreachable indicates that a call between coordinators got no reply.
 	ErrPeerUnreachable = Errorf(ErrUnavailable, "no reply from the coordinator")
+	// ErrCallerIsCopy indicates a read of another shard that a restored copy does not attempt. It wraps ErrPeerUnreachable, and travels as that.
+	ErrCallerIsCopy = Errorf(ErrPeerUnreachable, "the caller is a restored copy")
 	// ErrNotLeader indicates a call that only a shard's leader serves, and that reached none.
 	ErrNotLeader = Errorf(ErrUnavailable, "not the leader")
 	// ErrNotReady indicates a replica that has not yet merged an epoch or copied the catalog.

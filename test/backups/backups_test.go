@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -105,7 +104,7 @@ func TestShardExpectsBackupsUntilTheyAreDisabled(t *testing.T) {
 	})
 }
 
-func TestDrillOfAShardWithoutRegionsListsTheEdgesAndExplainsItsRefusal(t *testing.T) {
+func TestDrillOfAShardWithoutRegionsListsTheEdgesAndAnswersWithoutThem(t *testing.T) {
 	testcluster.Run(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 		testkit.RequireNoError(t, c.NewHost("a").Enroll(api.NewEdge{Region: "fra", Shard: new(1)}))
@@ -119,9 +118,14 @@ func TestDrillOfAShardWithoutRegionsListsTheEdgesAndExplainsItsRefusal(t *testin
 		if edges, err := operator.Roster(t.Context()); err != nil || len(edges) != 1 {
 			t.Errorf("the drill lists %+v with the error %v, expected one edge", edges, err)
 		}
-		_, err = operator.Query(t.Context(), query.Request{Dimension: traffic.DstPort, Start: time.Now().Add(-time.Hour), End: time.Now()})
-		if err == nil || !strings.Contains(err.Error(), "is a restored copy of shard 0") {
-			t.Errorf("the query gives the error %v, expected it to name the copy", err)
+		for _, request := range []query.Request{
+			{Dimension: traffic.DstPort}, {Dimension: traffic.DstPort, Keys: []string{"443"}}, {Dimension: traffic.DstPort, Keys: []string{"443"}, SplitByRegion: true},
+			{Dimension: traffic.DstPort, Start: time.Now().Add(-time.Hour), End: time.Now()},
+		} {
+			answer, err := operator.Query(t.Context(), request)
+			if err != nil || !answer.Partial || len(answer.Coverage.Missing) != 1 || answer.Coverage.Missing[0].Reason != traffic.ReasonShardUnreachable {
+				t.Errorf("%+v has the answer %+v and the error %v, expected one that lacks the edge", request, answer, err)
+			}
 		}
 	})
 }

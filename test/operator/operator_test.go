@@ -90,8 +90,8 @@ func TestAdminCommands(t *testing.T) {
 	c.expectOutput(t, 0, "Prefixes: 2", "customers", "set", customersPath, "--confirm")
 
 	fleetPath := testkit.WriteFile(t, "fleet.csv", "edge,region,peak_packet_rate\nlhr-1,lhr,5000\nlhr-2,lhr,\n")
-	for range 2 {
-		c.expectOutput(t, 0, "Enrolled 2 edges", "fleet", "import", fleetPath, "--output-directory", directory)
+	for _, expected := range []string{"Enrolled 2 edges", "Already enrolled: 2 edges"} {
+		c.expectOutput(t, 0, expected, "fleet", "import", fleetPath, "--output-directory", directory)
 	}
 	saved, err := credential.Load(client.CredentialPath(directory, "lhr-1"))
 	testkit.RequireNoError(t, err)

@@ -98,7 +98,7 @@ func (m *Member) newReadTransport(number int, timeout time.Duration) peer.Transp
 		}
 		if !mayBeReachable() {
 			if m.Node.IsCopy() {
-				return errortype.Errorf(errortype.ErrPeerUnreachable, "%s is a restored copy of shard %d, which does not call shard %d before an activation", m.Name, m.Shard, number)
+				return errortype.Errorf(errortype.ErrCallerIsCopy, "%s is a restored copy of shard %d, which does not call shard %d before an activation", m.Name, m.Shard, number)
 			}
 			return errortype.Errorf(errortype.ErrPeerUnreachable, "no coordinator of shard %d is reachable from %s", number, m.Name)
 		}

@@ -64,12 +64,24 @@ var loadErrorPhrases = []struct {
 	{regexp.MustCompile("cannot construct \\S+ `[^`]*` as a "), "a value does not have the type of its tag "},
 }
 
+// A key is quoted only if it looks like a name. A token has many digits or capitals, and a URL has punctuation.
+var (
+	quotedKeyPattern = regexp.MustCompile(`key "((?:[^"\\]|\\.)*)"`)
+	nameLikePattern  = regexp.MustCompile(`^[\pL_. -]*\d?[\pL_. -]*$`)
+	tokenLikePattern = regexp.MustCompile(`[A-Z\d]{16}`)
+)
+
 func describeLoadError(err error) string {
 	text := err.Error()
 	for _, phrase := range loadErrorPhrases {
 		text = phrase.pattern.ReplaceAllString(text, phrase.replacement)
 	}
-	return text
+	return quotedKeyPattern.ReplaceAllStringFunc(text, func(phrase string) string {
+		if key := quotedKeyPattern.FindStringSubmatch(phrase)[1]; nameLikePattern.MatchString(key) && !tokenLikePattern.MatchString(key) {
+			return phrase
+		}
+		return "key (not shown, since it may be a secret)"
+	})
 }
 
 // Save writes value as YAML with WriteFile.

@@ -75,11 +75,18 @@ func TestLoadRefusesAmbiguousValues(t *testing.T) {
 }
 
 func TestErrorQuotesNoSecret(t *testing.T) {
-	const secret = "s3cret-pa55word"
+	// The second is a token as pki.NewToken makes it, without a digit.
+	for _, secret := range []string{"s3cret-pa55word", "QWERTZUIOPASDFGHJKLYXCVBNM"} {
+		checkErrorsOmitSecret(t, secret)
+	}
+}
+
+func checkErrorsOmitSecret(t *testing.T, secret string) {
 	path := filepath.Join(t.TempDir(), "file.yaml")
 	for _, format := range []string{
 		"token: %s #1", "urls:\n- http://a:%s@b #1", "token: *%s", "token: !%s", "token: !%s a", "token: &%s", "%s", "token:%s", "{token:%s}", "urls: %s", "token: [%s]",
 		"token: {%s}", "token: \"%s", "token: @%s", "inner: %s", "inner: !a %s", "token: !!int %s", "{token %s}", "{token=%s}",
+		"%s:", "%s: a", "{%s}", "{%s:a}", "%s: a\n%[1]s: b", "urls:\n- http://a:%s@b:", "inner: {%s}",
 	} {
 		var target struct {
 			Token string

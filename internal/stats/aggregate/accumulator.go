@@ -49,6 +49,10 @@ func (a *accumulator) reset(keyCount int) {
 	a.rehash(0)
 }
 
+// SeedHash may follow ResetKeys, before any key is added. The order of TakeEntries, which colliding hashes change,
+// then depends only on seed and the added keys. The senders of traffic must not know seed.
+func (s *Sums) SeedHash(seed uint64) { s.accumulator.multiplier = seed | 1 }
+
 // hashKey sets the highest bit, so that no hash matches an empty slot.
 func (a *accumulator) hashKey(key traffic.Key) uint32 {
 	high, low := bits.Mul64(key.Value^bits.RotateLeft64(uint64(key.Group), 49)^0x9e3779b97f4a7c15, a.multiplier)

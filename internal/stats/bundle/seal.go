@@ -87,7 +87,7 @@ func sealGroup(feeds []*Feed, random *rand.Rand) (_ Bundle, isCoarsened bool) {
 			samples[i], allowances[i] = feed.samples[direction], feed.allowances[direction]
 		}
 		options.Quantum = poolAllowances(allowances)
-		sections[index], areCoarsened[index] = sealDirection(options, samples, rand.New(rand.NewPCG(seeds[0]+uint64(direction), seeds[1])))
+		sections[index], areCoarsened[index] = sealDirection(options, samples, seeds[0]^seeds[1], rand.New(rand.NewPCG(seeds[0]+uint64(direction), seeds[1])))
 	})
 	b.Tables = sections[0]
 	for _, section := range sections[1:] {
@@ -113,7 +113,7 @@ func poolAllowances(allowances []Allowance) float64 {
 }
 
 // sealDirection adds samples, which parallels options.Members.
-func sealDirection(options summary.SiteOptions, samples [][]summary.Samples, random *rand.Rand) (encoded []byte, isCoarsened bool) {
+func sealDirection(options summary.SiteOptions, samples [][]summary.Samples, hashSeed uint64, random *rand.Rand) (encoded []byte, isCoarsened bool) {
 	tables := options.Members[0].Tables
 	sums, entries := make([]*aggregate.Sums, len(tables)), make([][]summary.Entry, len(tables))
 	parallel.Run(len(tables), func(index int) {
@@ -128,6 +128,7 @@ func sealDirection(options summary.SiteOptions, samples [][]summary.Samples, ran
 			}
 		}
 		sums[index].ResetKeys(min(entryCount/3, 1<<19))
+		sums[index].SeedHash(hashSeed) // Each entry draws its rounding by its index.
 		for _, own := range samples {
 			own[index].VisitEstimates(sums[index].Add)
 		}

@@ -86,7 +86,7 @@ func (p *part) mayHideJoins(region string, last traffic.Epoch) bool {
 }
 
 // queryParts sends request to every shard that has not failed. It fails if no shard is
-// reachable, or one has other databases or has panicked.
+// reachable, or one has other databases or has panicked. A restored copy asks only its own shard, and answers without the others.
 func queryParts(ctx context.Context, parts []*part, request *ShardRequest) error {
 	var group parallel.WaitGroup
 	for _, p := range parts {
@@ -104,7 +104,8 @@ func queryParts(ctx context.Context, parts []*part, request *ShardRequest) error
 	}); index >= 0 {
 		return parts[index].err
 	}
-	if len(parts) == 0 || slices.ContainsFunc(parts, func(p *part) bool { return p.err == nil }) {
+	isAsked := func(p *part) bool { return !errors.Is(p.err, errortype.ErrCallerIsCopy) }
+	if !slices.ContainsFunc(parts, isAsked) || slices.ContainsFunc(parts, func(p *part) bool { return p.err == nil }) {
 		return nil
 	}
 	// A limit on pulls passes within seconds, whatever the state of the other shards, and the caller can read sample rows instead.
