@@ -48,10 +48,9 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | K3, the rest | A host with a join token cannot start while the reads of its disk hang. | `TestKnownBugFirstJoinWaitsForADiskThatHangs` | [Hung writes no longer delay a join](bugs/r5-K3-first-join-on-a-hung-disk.md). Without a read, the host cannot know whether it has an identity. |
 | K52, the rest | The copy to a returning coordinator starts again whenever either end restarts. | `TestKnownBugTransferStartsAgainAfterItsReceiverRestarts` | [It now outlasts elections](bugs/r5-limits-11-transfer-outlasts-elections.md). Keeping the staged ranges was not built. |
 | K55, limits-15 | A recovered coordinator that restarts before the others have joined waits for them. | Scenario `limit-restarted-copy-waits-for-its-members` | The proposed fix was rejected: a rolled-back disk would lead alone. |
-| K51 | A slow leader that uses a whole core keeps the lead. | `TestOnePauseOrOwnLoadMakesNoMemberSlow` asserts the cause. | [Only a leader that gets little run time hands over](slow-leader.md). |
-| J31, limits-16, D50 | Very slow links between coordinators prevent a customer map's upload, or an election. | `TestLimitRoundTripOfEightSecondsPreventsALastingLeader` shows the election. None shows the upload. | [Longer election timeouts](bugs/K39-elections-on-slow-links.md) failed. Smaller chunks were not tried. |
-|  | History stops if about 180,000 edges with long names are missing on one shard. | `TestKnownBugIdleRegionsOfTwiceThatShardExceedACommand` | [Other large commands are split](bugs/r5-limits-4-history-commands.md). |
-|  | A new shard cannot copy a catalog of over 512 MiB. | `TestKnownBugPageOfChangesHasAWholeSnapshot` | Found by reading. [Stored snapshots are split](bugs/r5-limits-5-large-changes.md), but the message is not. |
+| K51, the rest | A slow leader that uses a whole core keeps the lead, unless another member has twice its cores. | `TestSaturatedLeaderHandsOverOnlyToAMemberWithMoreCores` | [Quotas and small machines now hand over](bugs/r5-K51-saturated-leader.md). A leader cannot tell another process's load from that of other shards in a flood. |
+| J31, D50, the rest | Very slow links between coordinators prevent large changes of rules or labels, another shard's copy of a customer map, or an election. | `TestLimitRoundTripOfEightSecondsPreventsALastingLeader` shows the election. None shows the others. | [An upload now sends fragments](bugs/r5-limits-16-J31-map-on-slow-links.md). [Longer election timeouts](bugs/K39-elections-on-slow-links.md) failed. |
+|  | History stops if about 500,000 edges are missing on one shard within a day. | `TestKnownBugGapsOfAMillionEdgesExceedACommand` | [Their names are now left out](bugs/r5-limits-4-history-commands.md), which raised the limit from 180,000. |
 
 ## Security
 
@@ -61,8 +60,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | D17, J25 | Backups are not encrypted, and hold secrets. | `TestKnownBugBackupHasThePasswordOfAnAlertmanager` | No fix was tried. |
 | D19, the rest | The bounds that a customer's token reads reveal the fleet's load. | None | [They no longer have the fleet's total](bugs/r5-D19-token-reads-the-total.md). An unbiased estimate shows the sampling rate. |
 | D11, access-12 | A shard that is cut off from shard 0 accepts revoked tokens and credentials until it returns. | `TestLimitCutOffShardAcceptsARevokedCredential` | [It cannot tell a revocation from none](bugs/testledger-4-5-cut-off-shard-catalog.md). A lease would end reads in every outage of shard 0. |
-|  | An error about a YAML file quotes a secret that is written as a key. | None | It cannot be told from a misspelled key. |
-| K56 | On macOS or NFS, a killed command can leave a hidden file with data or tokens. | None | Fixed only for local disks on Linux. |
+| K56 | On macOS or NFS, a killed command can leave a hidden file with data or tokens. | None | Fixed only for local disks on Linux. The others have no files without a name. The file has the mode and the directory of its target. |
 
 ## Limits that are not listed
 

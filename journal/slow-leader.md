@@ -66,4 +66,4 @@ In that flood at 100 edges, the follower that was queried took 1.8 GB and 8.1 co
 
 ## What is left
 
-A leader that is slow while it uses a whole core, as under a quota of two cores for a load of four, counts as busy and keeps the lead. Telling that from a flood needs the followers' capacity, for example their quotas.
+A leader that is slow while it uses a whole core, as under a quota of two cores for a load of four, counts as busy and keeps the lead. Telling that from a flood needs the followers' capacity, which they [now state](bugs/r5-K51-saturated-leader.md).

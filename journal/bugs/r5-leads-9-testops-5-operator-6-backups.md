@@ -18,7 +18,7 @@ The tester of the operator's tools found it. The manual staged the backup on the
 
 The tester of the operator's procedures found it. That shard has no counts, a copy calls no other shard, and a query that no shard answers is refused. The error blamed coordinators that were down.
 
-A partial answer of nothing would prove nothing about the backup, so the drill now checks such a shard with `fleet list`, and the error names the copy. The reproduction was adapted to that check. Test: `TestDrillOfAShardWithoutRegionsListsTheEdgesAndExplainsItsRefusal`.
+A partial answer of nothing proves nothing about the backup, so the drill now checks such a shard with `fleet list`. The first fix kept the refusal, and adapted the reproduction. But the manual says that a copy answers, so it now does, with every edge as `shard_unreachable`, and the original reproduction passes. Test: `TestDrillOfAShardWithoutRegionsListsTheEdgesAndAnswersWithoutThem`.
 
 ## J21: `recover activate` exited with 0 without a copy that did not listen yet
 

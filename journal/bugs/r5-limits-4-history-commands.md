@@ -11,3 +11,9 @@
 **Tests.** `TestInterfaceNamesAreSplitAmongCommands`, `TestLargeTableIsSplitAmongCommandsAndNeverReadInPart`.
 
 **Cost.** While such a large table is recorded again, a range with that epoch is partial. The alternative, a second copy with a switch, would have changed the format.
+
+## The gaps of 180,000 edges
+
+The table of largest commands showed that a header, and the idle regions of a period, exceeded a command with 180,000 missing edges of the longest names. Beyond 8 MiB, those names are now left out, and a reader takes them from the roster. The gaps of 400,000 edges then fit (`TestGapsOfTheLargestShardFitACommand`, `TestGapsWithoutNamesAreNamedFromTheRoster`). An earlier release shows such gaps without names.
+
+About 500,000 still do not. Staging the command would store a header that no snapshot can send. Leaving out the idle regions would let a roll-up take those edges for covered.
