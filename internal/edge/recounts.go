@@ -95,11 +95,16 @@ func (e *edge) keepSamples(epoch traffic.Epoch, measurements []meter.Measurement
 		}
 		isUnconfigured = isUnconfigured && measurement.Schema.HashSecret == 0 && measurement.Schema.CustomerMapDigest == 0
 		rounding := &e.lastRoundings[measurement.Direction]
+		source := recount.Source{Quantum: rounding.Quantum, ByteLimit: rounding.ByteLimit, UnroundedKeys: rounding.WatchedKeys}
+		if rounding.Listing != nil {
+			source.Quantum = rounding.Listing.ListedQuantum // A recount has no list, so every key needs the quantum of a listed one.
+		}
 		// The samples stay valid until trim, which only this goroutine calls.
 		e.samples.memories[measurement.Direction].Read(epoch, 1, func(epochs []*samples.Epoch) {
 			isRetained = isRetained && epochs[0] != nil && epochs[0].Digest == pull.ComputeDigest(encoded)
-			sources = append(sources, recount.Source{Samples: epochs[0], Quantum: rounding.Quantum, ByteLimit: rounding.ByteLimit})
+			source.Samples = epochs[0]
 		})
+		sources = append(sources, source)
 	}
 	if len(sources) == 0 || !isRetained {
 		return false

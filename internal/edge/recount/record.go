@@ -19,9 +19,10 @@ import (
 // Source is one direction of a summary that is not Missing.
 type Source struct {
 	Samples *samples.Epoch
-	// Quantum and ByteLimit are those with which the summary was sealed.
-	Quantum   float64
-	ByteLimit int
+	// Quantum, ByteLimit and UnroundedKeys are as in summary.Options.
+	Quantum       float64
+	ByteLimit     int
+	UnroundedKeys map[traffic.Dimension][]traffic.Key
 }
 
 // EncodeRecord returns the record of sealed, given each of its counted directions in ascending order. It takes about
@@ -40,18 +41,21 @@ func EncodeRecord(sealed []byte, sources []Source, byteLimit int, mayThin bool, 
 		if !mayThin && (probability < epoch.Probability || epoch.ByteCount > maxMemoryRatio*sourceLimit) {
 			return nil
 		}
-		encodeDraw := func() []byte { return encodeSamples(epoch.DrawSamples(probability, random.Uint64())) }
-		encoded := encodeDraw()
-		if len(encoded) > sourceLimit {
+		encodeDraw := func(byteLimit int) []byte {
+			return encodeSamples(epoch.DrawSamples(probability, random.Uint64()), byteLimit)
+		}
+		encoded := encodeDraw(sourceLimit)
+		if encoded == nil {
 			if !mayThin {
 				return nil
 			}
-			for ; len(encoded) > sourceLimit; encoded = encodeDraw() {
+			for encoded = encodeDraw(math.MaxInt); len(encoded) > sourceLimit; encoded = encodeDraw(math.MaxInt) {
 				probability *= thinningMargin * float64(sourceLimit) / float64(len(encoded))
 			}
-			encoded = encodeDraw() // To keep a draw because it fits would bias the counts.
+			encoded = encodeDraw(math.MaxInt) // To keep a draw because it fits would bias the counts.
 		}
-		record = append(appendUvarints(record, math.Float64bits(probability), math.Float64bits(source.Quantum), uint64(source.ByteLimit)), encoded...)
+		record = appendUvarints(record, math.Float64bits(probability), math.Float64bits(source.Quantum), uint64(source.ByteLimit))
+		record = append(appendKeys(record, source.UnroundedKeys), encoded...)
 	}
 	return record
 }
@@ -59,6 +63,8 @@ func EncodeRecord(sealed []byte, sources []Source, byteLimit int, mayThin bool, 
 const (
 	// maxMemoryRatio exceeds the ratio of a sample's size in the sample memory to its size in a record.
 	maxMemoryRatio = 8
+	// minSampleBytes is for the two varints that each sample has.
+	minSampleBytes = 2
 	thinningMargin = 0.9
 )
 
@@ -82,25 +88,49 @@ func appendUvarints(data []byte, numbers ...uint64) []byte {
 	return data
 }
 
-// encodeSamples groups the samples by destination, and orders each group by source prefix.
-func encodeSamples(drawn iter.Seq[*traffic.Sample]) []byte {
+// appendKeys requires keys of single-field dimensions.
+func appendKeys(data []byte, keys map[traffic.Dimension][]traffic.Key) []byte {
+	data = appendUvarints(data, uint64(len(keys)))
+	for dimension, own := range keys {
+		data = appendUvarints(data, uint64(dimension), uint64(len(own)))
+		for _, key := range own {
+			data = appendUvarints(data, key.Value)
+		}
+	}
+	return data
+}
+
+// appendTo encodes the start of a group of sampleCount samples.
+func (d destination) appendTo(data []byte, sampleCount int) []byte {
+	// An address is padded at its end, and a varint omits leading zeros.
+	return appendUvarints(data, uint64(d.address.Family), bits.ReverseBytes64(d.address.Words[0]), d.address.Words[1],
+		uint64(d.port), uint64(d.protocol), uint64(sampleCount))
+}
+
+// encodeSamples groups the samples by destination, and orders each group by source prefix. It returns nil if that takes over
+// byteLimit. A destination takes far more memory than encoding, so it stops early in a flood to random addresses or ports.
+func encodeSamples(drawn iter.Seq[*traffic.Sample], byteLimit int) []byte {
 	var destinations []destination
 	var groups [][]origin
-	indexes := map[destination]int{}
+	var scratch []byte
+	indexes, minByteCount := map[destination]int{}, 0
 	for sample := range drawn {
 		key := destination{sample.DstAddr, sample.DstPort, sample.Protocol}
 		index, exists := indexes[key]
 		if !exists {
 			index, indexes[key] = len(groups), len(groups)
 			destinations, groups = append(destinations, key), append(groups, nil)
+			scratch = appendUvarints(key.appendTo(scratch[:0], 1), sample.SrcPrefix)
+			minByteCount += len(scratch) - 1 // The differences of a group sum to at least this prefix.
+		}
+		if minByteCount += minSampleBytes; minByteCount > byteLimit {
+			return nil
 		}
 		groups[index] = append(groups[index], origin{sample.SrcPrefix, sample.Bytes, sample.Count})
 	}
 	data := appendUvarints(nil, uint64(len(groups)))
 	for index, key := range destinations {
-		// An address is padded at its end, and a varint omits leading zeros.
-		data = appendUvarints(data, uint64(key.address.Family), bits.ReverseBytes64(key.address.Words[0]), key.address.Words[1],
-			uint64(key.port), uint64(key.protocol), uint64(len(groups[index])))
+		data = key.appendTo(data, len(groups[index]))
 		slices.SortFunc(groups[index], func(a, b origin) int { return cmp.Compare(a.prefix, b.prefix) })
 		var previousPrefix uint64
 		for _, own := range groups[index] {
@@ -112,6 +142,9 @@ func encodeSamples(drawn iter.Seq[*traffic.Sample]) []byte {
 			previousPrefix = own.prefix
 		}
 	}
+	if len(data) > byteLimit {
+		return nil
+	}
 	return data
 }
 
@@ -122,6 +155,18 @@ func (r *recordReader) readUvarint() uint64 {
 	number, size := binary.Uvarint(r.data)
 	r.data = r.data[size:]
 	return number
+}
+
+// readKeys is the inverse of appendKeys.
+func (r *recordReader) readKeys() map[traffic.Dimension][]traffic.Key {
+	keys := map[traffic.Dimension][]traffic.Key{}
+	for range r.readUvarint() {
+		dimension := traffic.Dimension(r.readUvarint())
+		for range r.readUvarint() {
+			keys[dimension] = append(keys[dimension], traffic.Key{Value: r.readUvarint()})
+		}
+	}
+	return keys
 }
 
 // readGroups yields the destinations of a result of encodeSamples. The slice is valid until the next one.

@@ -2,10 +2,12 @@ package recount
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -137,6 +139,55 @@ func TestUndecidedFlowRaisesTheBoundsByEachSampledPacket(t *testing.T) {
 	record := EncodeRecord(counted.sealed, counted.sources, noLimit, false, rand.New(rand.NewPCG(1, 1)))
 	if actual := resealEpoch(t, counted, record, newSchema(traffic.SketchKeyed, customers), customers); actual.AmbiguousSamples != sampledCount || actual.HasLoss() {
 		t.Errorf("%d of %d lost samples are ambiguous, expected %d of %[3]d", actual.AmbiguousSamples, actual.LostSamples, sampledCount)
+	}
+}
+
+func TestRecountDoesNotRoundAWatchedKey(t *testing.T) {
+	customers := parseMap(t)
+	schema := newSchema(traffic.SketchKeyed, customers)
+	exact, err := summary.Decode(countEpoch(t, schema, customers, 100, nil).sealed)
+	testkit.RequireNoError(t, err)
+	expected := listEntries(t, exact.FindTable(schema, traffic.Customer))[1]
+	counted := countEpoch(t, newSchema(traffic.SketchKeyed, nil), nil, 100, nil)
+	counted.sources[0].Quantum = 10_000
+	counted.sources[0].UnroundedKeys = map[traffic.Dimension][]traffic.Key{traffic.Customer: {expected.Key}, traffic.DstPort: {{Value: 81}, {Value: 444}}}
+	record := EncodeRecord(counted.sealed, counted.sources, noLimit, false, rand.New(rand.NewPCG(1, 1)))
+	entries := listEntries(t, resealEpoch(t, counted, record, schema, customers).FindTable(schema, traffic.Customer))
+	if !slices.ContainsFunc(entries, func(entry summary.Entry) bool { return entry.Key == expected.Key && entry.Packets == expected.Packets }) {
+		t.Errorf("the customers are %+v, expected %+v among them", entries, expected)
+	}
+}
+
+func TestRecountWithoutRoomToGrowKeepsTheInterfaces(t *testing.T) {
+	counted := countEpoch(t, newSchema(traffic.SketchKeyed, nil), nil, 0, func(recorder *meter.Recorder) {
+		for index := range 1000 {
+			recorder.SelectInterface(fmt.Sprintf("%04d-uplink", index))
+			recorder.PacketCount, recorder.ByteCount = recorder.PacketCount+1, recorder.ByteCount+100
+			recorder.AddHeader(&packet.Header{SrcPrefix: traffic.IPv4Base}, 1, 100)
+		}
+	})
+	customers := parseMap(t)
+	record := EncodeRecord(counted.sealed, counted.sources, noLimit, false, rand.New(rand.NewPCG(1, 1)))
+	resealed, err := Reseal(counted.sealed, record, newSchema(traffic.SketchKeyed, customers), customers, len(counted.sealed))
+	testkit.RequireNoError(t, err)
+	actual, err := summary.Decode(resealed)
+	testkit.RequireNoError(t, err)
+	if totals, _ := actual.ListInterfaces(); len(totals) != 1000 {
+		t.Errorf("the summary has %d interfaces, expected 1000", len(totals))
+	}
+}
+
+func TestEncodingOfRandomDestinationsStopsAtTheLimit(t *testing.T) {
+	const byteLimit = 100_000
+	drawnCount := 0
+	encoded := encodeSamples(func(yield func(*traffic.Sample) bool) {
+		sample := traffic.Sample{SrcPrefix: traffic.IPv4Base, Count: 1, Bytes: 100, DstAddr: traffic.AddressFrom(netip.MustParseAddr("192.0.2.5"))}
+		for sample.DstPort = 1; sample.DstPort <= 1<<16 && yield(&sample); sample.DstPort++ {
+			drawnCount++
+		}
+	}, byteLimit)
+	if encoded != nil || drawnCount > byteLimit/10 {
+		t.Errorf("the result has %d bytes after %d samples, expected nil after at most %d", len(encoded), drawnCount, byteLimit/10)
 	}
 }
 

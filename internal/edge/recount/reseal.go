@@ -32,7 +32,8 @@ func IsRecordOf(record, sealed []byte) bool {
 }
 
 // Reseal returns the summary that the samples in record, that of sealed, give under schema and its map, customers. It takes at most
-// about maxBytes. The same arguments give the same bytes. Its checksum is that of sealed, by which the epoch's sample rows are admitted.
+// about maxBytes, but keeps the totals of interfaces. The same arguments give the same bytes.
+// Its checksum is that of sealed, by which the epoch's sample rows are admitted.
 func Reseal(sealed, record []byte, schema sketch.Schema, customers *customer.Map, maxBytes int) (resealed []byte, _ error) {
 	whole, err := summary.Parse(sealed)
 	if err != nil {
@@ -53,11 +54,13 @@ func Reseal(sealed, record []byte, schema sketch.Schema, customers *customer.Map
 			if own.IsLimited() {
 				options.ByteLimit = min(options.ByteLimit, max(own.Budget.LimitBytes, contract.MinSummaryBytes))
 			}
+			options.UnroundedKeys = reader.readKeys()
 			scaleSampleCounts(&measurement.Totals, measurement.Probability/own.Probability)
 			countSamples(&measurement, &reader, customers, random.Uint64())
 			// For flows, these are wider than the samples show.
 			measurement.MinSampledBytes, measurement.MaxSampledBytes = own.MinSampledBytes, own.MaxSampledBytes
 			measurement.Interfaces, _ = own.ListInterfaces()
+			options.ByteLimit = max(options.ByteLimit, summary.ComputeMinByteLimit(&measurement))
 		}
 		encoded := summary.Seal(options, measurement, random)
 		if resealed != nil {
