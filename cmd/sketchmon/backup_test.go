@@ -79,9 +79,10 @@ func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress(t *
 	testkit.RequireNoError(t, err)
 	replicaConfig, err = config.LoadReplicaConfig()
 	testkit.RequireNoError(t, err)
-	node, err := replica.Open(replicaConfig, store.New(0))
+	state := store.New(0)
+	node, err := replica.Open(replicaConfig, state)
 	testkit.RequireNoError(t, err)
-	restored := &member.Member{Name: config.Name, Node: node}
+	restored := &member.Member{Name: config.Name, Node: node, Store: state}
 	if actual, expected := restored.FindRetention(), (member.Retention{Summaries: 2 * time.Hour, Reports: 90 * 24 * time.Hour}); actual != expected {
 		t.Errorf("the restored shard has the retention %+v, expected %+v", actual, expected)
 	}

@@ -1072,12 +1072,13 @@ func (x *ShardMember) GetIngestAddress() string {
 
 // Recoveries is catalog.Recoveries. It and the next four messages mirror the types of the same names.
 type Recoveries struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Branches      []*Branch              `protobuf:"bytes,1,rep,name=branches,proto3" json:"branches,omitempty"`
-	Activations   []*ShardActivation     `protobuf:"bytes,2,rep,name=activations,proto3" json:"activations,omitempty"`
-	BlindSpans    []*BlindSpan           `protobuf:"bytes,3,rep,name=blind_spans,json=blindSpans,proto3" json:"blind_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Branches        []*Branch              `protobuf:"bytes,1,rep,name=branches,proto3" json:"branches,omitempty"`
+	Activations     []*ShardActivation     `protobuf:"bytes,2,rep,name=activations,proto3" json:"activations,omitempty"`
+	BlindSpans      []*BlindSpan           `protobuf:"bytes,3,rep,name=blind_spans,json=blindSpans,proto3" json:"blind_spans,omitempty"`
+	RepetitionEpoch int64                  `protobuf:"varint,4,opt,name=repetition_epoch,json=repetitionEpoch,proto3" json:"repetition_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Recoveries) Reset() {
@@ -1129,6 +1130,13 @@ func (x *Recoveries) GetBlindSpans() []*BlindSpan {
 		return x.BlindSpans
 	}
 	return nil
+}
+
+func (x *Recoveries) GetRepetitionEpoch() int64 {
+	if x != nil {
+		return x.RepetitionEpoch
+	}
+	return 0
 }
 
 type Branch struct {
@@ -4677,13 +4685,14 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\vShardMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
-	"\x0eingest_address\x18\x03 \x01(\tR\ringestAddress\"\xc8\x01\n" +
+	"\x0eingest_address\x18\x03 \x01(\tR\ringestAddress\"\xf3\x01\n" +
 	"\n" +
 	"Recoveries\x125\n" +
 	"\bbranches\x18\x01 \x03(\v2\x19.sketchmon.peer.v2.BranchR\bbranches\x12D\n" +
 	"\vactivations\x18\x02 \x03(\v2\".sketchmon.peer.v2.ShardActivationR\vactivations\x12=\n" +
 	"\vblind_spans\x18\x03 \x03(\v2\x1c.sketchmon.peer.v2.BlindSpanR\n" +
-	"blindSpans\"E\n" +
+	"blindSpans\x12)\n" +
+	"\x10repetition_epoch\x18\x04 \x01(\x03R\x0frepetitionEpoch\"E\n" +
 	"\x06Branch\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb0\x01\n" +

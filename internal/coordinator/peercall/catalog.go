@@ -63,7 +63,8 @@ func EncodeRecoveries(recoveries catalog.Recoveries) *peerpb.Recoveries {
 		Branches: convertEach(recoveries.Branches, func(branch catalog.Branch) *peerpb.Branch {
 			return &peerpb.Branch{BaseVersion: branch.BaseVersion, Version: branch.Version}
 		}),
-		Activations: convertEach(recoveries.Activations, encodeActivation),
+		Activations:     convertEach(recoveries.Activations, encodeActivation),
+		RepetitionEpoch: int64(recoveries.RepetitionEpoch),
 		BlindSpans: convertEach(recoveries.BlindSpans, func(span catalog.BlindSpan) *peerpb.BlindSpan {
 			return &peerpb.BlindSpan{FirstEpoch: int64(span.FirstEpoch), EndEpoch: int64(span.EndEpoch), Regions: span.Regions}
 		}),
@@ -76,7 +77,8 @@ func DecodeRecoveries(message *peerpb.Recoveries) catalog.Recoveries {
 		Branches: convertEach(message.GetBranches(), func(branch *peerpb.Branch) catalog.Branch {
 			return catalog.Branch{BaseVersion: branch.GetBaseVersion(), Version: branch.GetVersion()}
 		}),
-		Activations: convertEach(message.GetActivations(), decodeActivation),
+		Activations:     convertEach(message.GetActivations(), decodeActivation),
+		RepetitionEpoch: traffic.Epoch(message.GetRepetitionEpoch()),
 		BlindSpans: convertEach(message.GetBlindSpans(), func(span *peerpb.BlindSpan) catalog.BlindSpan {
 			return catalog.BlindSpan{FirstEpoch: traffic.Epoch(span.GetFirstEpoch()), EndEpoch: traffic.Epoch(span.GetEndEpoch()), Regions: span.GetRegions()}
 		}),
