@@ -50,11 +50,12 @@ Each file records one design decision: the problem, every option with its number
 - [sFlow: declare what a datagram cannot show](sflow-declarations.md)
 - [NetFlow and IPFIX](netflow.md)
 - [Learning an exporter's numbering](netflow-numberings.md)
-- [The bound of a silent exporter](silent-streams.md)
+- [Why an edge with a silent exporter is missing, and keeps its counts](silent-streams.md)
 - [Customer lookup](customer-lookup.md)
 - [Customers that share an address](customer-ports.md)
 - [Customer maps as patches](customer-map-patches.md)
 - [Late customer maps](late-customer-maps.md)
+- [Counting an epoch again under a late map](recounts.md)
 
 ## Edges
 
@@ -68,6 +69,7 @@ Each file records one design decision: the problem, every option with its number
 - [How an edge finds the leader](edge-failover.md)
 - [Autoscaling](autoscaling.md)
 - [Hosts that the cluster does not know](unknown-hosts.md)
+- [Proving a lost join with a receipt](join-receipts.md)
 - [Connections: slow lookups, dead links and proxies](connections.md)
 - [The edges' CPU with sample rows and cold caches](edge-cpu-with-rows.md)
 - [Threads that sleep and wake](wakeups.md)
@@ -182,6 +184,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Generating 1.3 G packets an epoch, with exact counts](workload.md)
 - [A model test of every read](model-test.md)
+- [Cutting the power after each write of a procedure](procedures-test.md)
 - [One harness in virtual time, and recovery as independent steps](test-harness.md)
 - [One harness for the tests on real processes](process-tests.md)
 - [Checking the promises under faults](fault-checks.md)
