@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,6 +14,9 @@ import (
 )
 
 // A snapshot has the whole catalog, which no message is certain to hold. So a large change travels in chunks.
+
+// chunkTimeout limits the fetch of 1 MiB. Three hedged calls share a link, and then need 10 kB/s. A dead connection ends sooner.
+const chunkTimeout = 5 * time.Minute
 
 // ReadChangeChunk implements peerpb.CoordinatorServer.
 func (s *Syncer) ReadChangeChunk(ctx context.Context, request *peerpb.ChangeChunkRequest) (_ *peerpb.ChangeChunk, err error) {
@@ -34,7 +38,7 @@ func fetchChunkedChange(ctx context.Context, source peerpb.CoordinatorClient, pr
 	var encoded []byte
 	var digest uint64
 	for {
-		callContext, cancel := context.WithTimeout(ctx, syncTimeout)
+		callContext, cancel := context.WithTimeout(ctx, chunkTimeout)
 		chunk, err := source.ReadChangeChunk(callContext, &peerpb.ChangeChunkRequest{Previous: previous, Offset: uint64(len(encoded))})
 		if cancel(); err != nil {
 			return change, err

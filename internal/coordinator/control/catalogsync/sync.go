@@ -40,7 +40,7 @@ func (s *Syncer) syncCatalog(ctx context.Context, source peerpb.CoordinatorClien
 	}
 }
 
-// runSlowSyncs serves slowSyncs until ctx ends. syncTimeout limits each call and proposal of a copy, and not all of them.
+// runSlowSyncs serves slowSyncs until ctx ends. Each call and proposal of a copy has a timeout, and the whole copy has none.
 func (s *Syncer) runSlowSyncs(ctx context.Context) {
 	for {
 		select {
@@ -138,7 +138,7 @@ func (s *Syncer) syncCustomerMap(ctx context.Context, source peerpb.CoordinatorC
 		} else if stored != nil {
 			continue
 		}
-		callContext, cancel := context.WithTimeout(ctx, syncTimeout)
+		callContext, cancel := context.WithTimeout(ctx, chunkTimeout)
 		reply, err := source.ReadCustomerMap(callContext, &peerpb.CustomerMapRequest{Digest: digest, ChunkIndex: &index})
 		if cancel(); err != nil || len(reply.Encoded) == 0 {
 			return err
