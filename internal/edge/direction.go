@@ -24,6 +24,9 @@ func newDirectionInputs(ingress, egress meter.Input) (inputs []directionInput) {
 			inputs = append(inputs, directionInput{input, traffic.Direction(direction), controller.New()})
 		}
 	}
+	if len(inputs) == traffic.DirectionCount {
+		inputs[0].controller.ShareEdgeBudget(inputs[1].controller)
+	}
 	return inputs
 }
 

@@ -17,7 +17,7 @@ The testers of records and of rates found these. The first four explain the know
 
 An edge now refuses a plan beyond 1 in 2^23 that its edge budget does not explain, and keeps its previous one (`TestEdgeRefusesAPlanThatLeavesItNoSamples`). That is the weight of a solver that found no fit, so it also protects edges from a coordinator of 069217c1.
 
-I wanted a tighter guard, such as 128 samples at the edge's own load, and did not build it. Under a fixed budget the surge case rightly gives a quiet edge the weight of a hot one, and a plan states neither the budget nor the fleet's present load. Such a guard would break `surge_share`, and a flag for it would come from the planner that it is meant to check.
+[Two tighter guards](r5-guard-coarse-plans.md) followed.
 
 ## What I guessed wrongly
 
@@ -30,4 +30,6 @@ A returning shard gets its limits one exchange later, 250 ms. The reports of `sk
 
 ## The main job after the fix
 
-The tester of these changes ran `sketchmon bench --edges 4000 --epochs 6 --seed 550` once, on one shard of three coordinator processes. The 32 cores were shared, at a load average of 41 to 77. All 6 epochs covered 4,000 edges, and each total equalled the true one, about 1.3 billion packets. Intervals covered 99.35%, every target was met, and freshness was 0.61 s at the median and 0.98 s at the 99th percentile. Three shards were not run at that size.
+The tester of these changes ran `sketchmon bench --edges 4000 --epochs 6 --seed 550` once, on one shard of three coordinator processes. The 32 cores were shared, at a load average of 41 to 77. All 6 epochs covered 4,000 edges, and each total equalled the true one, about 1.3 billion packets. Intervals covered 99.35%, every target was met, and freshness was 0.61 s at the median and 0.98 s at the 99th percentile.
+
+`sketchmon bench --edges 4000 --shards 3 --epochs 6 --seed 551` ran once later, with nine coordinator processes, on the same machine at a load average of 49 to 190. All 6 epochs covered 4,000 edges with exact totals. Intervals covered 99.39%, every target was met, and freshness was 0.79 s at the median and 1.06 s at the 99th percentile.

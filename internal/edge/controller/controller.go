@@ -32,6 +32,8 @@ const (
 
 // Controller holds the state behind one edge's rates. Until a plan arrives it follows a built-in one.
 type Controller struct {
+	// opposite is the controller of the edge's other direction, or nil.
+	opposite *Controller
 	// exporterRate is that of the last sealed epoch that had one.
 	exporterRate float64
 	tracker      forecast.Tracker
@@ -76,6 +78,11 @@ type chosenPlan struct {
 // New returns a controller without a plan.
 func New() *Controller {
 	return &Controller{exporterRate: 1, plan: allocator.NewBuiltInPlan(), isLoadRequested: true}
+}
+
+// ShareEdgeBudget links c with the controller of the same edge's other direction. They are then not safe for use at the same time.
+func (c *Controller) ShareEdgeBudget(opposite *Controller) {
+	c.opposite, opposite.opposite = opposite, c
 }
 
 // ApplyPlan adopts an encoded plan for the epochs that are chosen from now on. It
@@ -200,7 +207,12 @@ func (c *Controller) ChooseProbability(epoch traffic.Epoch) float64 {
 		level = traffic.DefaultPeakPacketRate * traffic.EpochDuration.Seconds()
 	}
 	load := max(level, c.unplannedPeak.Load()) * (1 + forecast.Margin)
-	weight := max(c.plan.ComputeWeight(max(load, c.peak.Load())), c.unplannedPeak.Load()/c.plan.Allowance)
+	budgetLoad := max(load, c.peak.Load())
+	// A new leader gives a direction the whole edge budget until it learns of the other, which still uses its half.
+	if c.opposite != nil && !c.opposite.plan.IsProvisional {
+		budgetLoad *= max(c.plan.EdgeSampleRate/c.opposite.plan.EdgeSampleRate, 1)
+	}
+	weight := max(c.plan.ComputeWeight(budgetLoad), c.unplannedPeak.Load()/c.plan.Allowance)
 	// The planned weight covers the envelope, and so a change that no plan can have answered yet.
 	if !c.isPlanCurrent() {
 		weight = max(weight, load/c.plan.Allowance)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/contract"
+	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/traffic"
@@ -66,6 +67,31 @@ func TestDirectionsShareTheBudgetsAcrossShards(t *testing.T) {
 		}
 		if edgeBudget != fixed.Budgets.EdgeSampleRate {
 			t.Fatalf("the budgets of edge %s sum to %g, expected %g", edge.Name, edgeBudget, fixed.Budgets.EdgeSampleRate)
+		}
+	}
+}
+
+// A new leader whose store lacks the edge's last summary asks only for the load of ingress.
+func TestDirectionsKeepTheEdgeBudgetUnderALeaderThatKnowsOne(t *testing.T) {
+	const packetRate = 2.9e6
+	fleetContract := contract.Default()
+	fleetContract.Fleet.RelativeError = 0.02
+	config := allocator.Config{Contract: fleetContract, Sketch: traffic.SketchKeyed, Edges: []traffic.Edge{{ID: 1, Name: "1", Region: "fra"}}}
+	controllers := [traffic.DirectionCount]*controller.Controller{controller.New(), controller.New()}
+	controllers[traffic.Ingress].ShareEdgeBudget(controllers[traffic.Egress])
+	for index, directions := range []traffic.DirectionSet{traffic.BothDirections, traffic.IngressOnly} {
+		epoch := firstEpoch + traffic.Epoch(index)
+		leader, now := allocator.NewDuplex(uint64(1+index), config), epoch.End().Add(-time.Second)
+		for _, direction := range directions.List() {
+			controllers[direction].ObserveEpoch(epoch-1, packetRate*epochSeconds)
+			leader.ObserveHint(1, direction, now, packetRate)
+		}
+		for _, update := range leader.Plan(now) {
+			testkit.RequireNoError(t, controllers[update.Direction].ApplyPlan(update.Plan))
+		}
+		actual := packetRate * (controllers[traffic.Ingress].ChooseProbability(epoch+1) + controllers[traffic.Egress].ChooseProbability(epoch+1))
+		if budget := fleetContract.Budgets.EdgeSampleRate; actual > budget || actual < 0.9*budget {
+			t.Errorf("under leader %d the edge takes %.0f samples/s, expected just under %.0f", 1+index, actual, budget)
 		}
 	}
 }

@@ -53,13 +53,16 @@ type envelope struct {
 func (p problem) newEnvelope() envelope {
 	var memories []forecast.Memory
 	var rosterCounts []int
-	usual := 0.0
-	for _, shard := range p.shards {
+	usual, measuredLoads := 0.0, make([]float64, len(p.shards))
+	for index, shard := range p.shards {
+		if !shard.IsAssumed && len(p.shards) > 1 {
+			measuredLoads[index] = shard.Load.Usual
+		}
 		memories = append(memories, shard.Memory)
 		rosterCounts = append(rosterCounts, max(shard.RosterCount, int(shard.countEdges())))
 		usual += shard.Load.Usual
 	}
-	memory := forecast.MergeMemories(memories, rosterCounts)
+	memory := forecast.MergeMemories(memories, rosterCounts, measuredLoads)
 	levels := memory.Summarize()
 	e := envelope{median: cmp.Or(levels.Median, usual), peak: levels.Peak, rises: memory.ListRises(p.shards[0].At)}
 	e.ceiling = max(levels.Peak, p.fleetContract.Budgets.SurgeGrowth*e.median)

@@ -2,6 +2,8 @@ package allocator_test
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/contract"
 	"github.com/rivermark/sketchmon/internal/edge/controller"
 	"github.com/rivermark/sketchmon/internal/stats/allocator"
+	"github.com/rivermark/sketchmon/internal/stats/summary"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -34,6 +37,15 @@ type faultyFleet struct {
 	isPaused, isCutOff [4]bool
 	// inboxes holds what each shard's edges have reported since its planner last ran.
 	inboxes [4][]func(*allocator.Planner)
+	// hasRelay is as in fleetSetup.
+	hasRelay bool
+	// isDisconnected loses the plans and reports of the edges of a region. wasDisconnected is its value in the last step.
+	isDisconnected, wasDisconnected map[string]bool
+	// directCount is the number of edges of fra, from the first, that bypass the relay. bundleCount bundles have the others.
+	directCount, bundleCount int
+	// term is that of the newest planner, and backup the checkpoint that recoverShard restores.
+	term   uint64
+	backup []byte
 }
 
 // fault changes f before each step.
@@ -45,16 +57,19 @@ type fleetSetup struct {
 	hotEdgeCount  int
 	// hotRates has the packets per second of each edge of fra in consecutive epochs.
 	hotRates []float64
+	// hasRelay puts the summaries of fra into bundles.
+	hasRelay bool
 }
 
 func listFleetSetups() map[string]fleetSetup {
 	wide := contract.Default()
 	wide.Fleet.RelativeError, wide.Region.RelativeError, wide.Edge.RelativeError = 0.12, 0.25, 0.6
 	return map[string]fleetSetup{
-		"varying load":   {contract.Default(), 20, []float64{5e4, 1e5, 7e4}},
-		"uneven load":    {wide, 3, []float64{35e6}},
-		"ample budget":   {newBudgetContract(4e6, 3), 3, []float64{1e6, 2e6, 1.4e6}},
-		"binding budget": {newBudgetContract(150_000, 3), 3, []float64{1e6, 2e6, 1.4e6}},
+		"varying load":   {contract.Default(), 20, []float64{5e4, 1e5, 7e4}, false},
+		"relay":          {contract.Default(), 12, []float64{5e4, 1e5, 7e4}, true},
+		"uneven load":    {wide, 3, []float64{35e6}, false},
+		"ample budget":   {newBudgetContract(4e6, 3), 3, []float64{1e6, 2e6, 1.4e6}, false},
+		"binding budget": {newBudgetContract(150_000, 3), 3, []float64{1e6, 2e6, 1.4e6}, false},
 	}
 }
 
@@ -63,7 +78,8 @@ func newFaultyFleet(t *testing.T, setup fleetSetup) *faultyFleet {
 	for range setup.hotEdgeCount {
 		edges = appendEdge(edges, "fra", 0)
 	}
-	f := &faultyFleet{testFleet: newTestFleet(t, setup.fleetContract, edges, 4)}
+	f := &faultyFleet{testFleet: newTestFleet(t, setup.fleetContract, edges, 4), hasRelay: setup.hasRelay, bundleCount: 1, term: 1}
+	f.isDisconnected, f.wasDisconnected = map[string]bool{}, map[string]bool{}
 	f.shardOf = map[string]int{"fra": 1, "ams": 2, "lon": 2, "nyc": 3}
 	f.rate = func(edge *testEdge, seconds float64) float64 {
 		hotRate := setup.hotRates[int(seconds/epochSeconds)%len(setup.hotRates)]
@@ -118,9 +134,18 @@ func (f *faultyFleet) runStep() {
 		}
 		f.inboxes[shard] = nil
 		for _, update := range planner.Plan(now) {
-			f.check(f.edges[update.Edge-1].controller.ApplyPlan(update.Plan))
+			if edge := f.edges[update.Edge-1]; !f.isDisconnected[edge.Region] {
+				f.check(edge.controller.ApplyPlan(update.Plan))
+			}
 		}
 	}
+	// An edge gets its current plan when its stream opens.
+	for _, edge := range f.edges {
+		if plan := f.findPlanner(edge).CurrentPlan(edge.ID); plan != nil && f.wasDisconnected[edge.Region] && !f.isDisconnected[edge.Region] {
+			f.check(edge.controller.ApplyPlan(plan))
+		}
+	}
+	maps.Copy(f.wasDisconnected, f.isDisconnected)
 	isReachable := func(shard int) bool { return !f.isPaused[shard] && !f.isCutOff[shard] }
 	for shard, planner := range f.planners {
 		if first, name := f.planners[f.planningShard], strconv.Itoa(shard); shard != f.planningShard && isReachable(shard) && isReachable(f.planningShard) {
@@ -131,8 +156,35 @@ func (f *faultyFleet) runStep() {
 }
 
 func (f *faultyFleet) report(edge *testEdge, observe func(*allocator.Planner)) {
-	shard := f.shardOf[edge.Region]
-	f.inboxes[shard] = append(f.inboxes[shard], observe)
+	if shard := f.shardOf[edge.Region]; !f.isDisconnected[edge.Region] {
+		f.inboxes[shard] = append(f.inboxes[shard], observe)
+	}
+}
+
+// sealBundles follows sealEpoch. It gives each bundle's quantum to its first member, and none to the others.
+func (f *faultyFleet) sealBundles() {
+	if !f.hasRelay || f.isDisconnected["fra"] {
+		return
+	}
+	members := f.selectRegion("fra").edges[f.directCount:]
+	for bundled := range slices.Chunk(members, max(len(members)/f.bundleCount, 1)) {
+		ownQuantum, siteQuantum, share := 0.0, math.Inf(1), 0.0
+		for _, edge := range bundled {
+			observation := &f.observations[edge.ID-1]
+			observation.Replaced = &summary.ReplacedSize{ByteCount: observation.SummaryBytes, Quantum: observation.Quantum}
+			site := edge.controller.ChooseRounding(f.epoch-1, uint64(edge.packets), edge.probability, edge.exporterRate).Site
+			if ownQuantum, edge.Quantum = max(ownQuantum, site.Quantum), 0; site.SiteShare > 0 {
+				siteQuantum, share = min(siteQuantum, site.SiteQuantum), share+site.SiteShare
+			}
+		}
+		if bundled[0].Quantum = ownQuantum; share > 0 {
+			bundled[0].Quantum += math.Dim(siteQuantum, ownQuantum) * math.Sqrt(min(share, 1))
+		}
+	}
+}
+
+func (f *faultyFleet) selectRegion(region string) *testFleet {
+	return &testFleet{fleetContract: f.fleetContract, edges: slices.DeleteFunc(slices.Clone(f.edges), func(edge *testEdge) bool { return edge.Region != region })}
 }
 
 // epochResult is what an epoch of a faultyFleet took and achieved.
@@ -162,7 +214,8 @@ func (f *faultyFleet) run(inject fault, offset float64) (results []epochResult) 
 			f.now = f.now.Add(allocator.PlanInterval)
 			f.runStep()
 		}
-		if f.sealEpoch(); f.epoch <= firstEpoch+faultEpoch {
+		f.sealEpoch()
+		if f.sealBundles(); f.epoch <= firstEpoch+faultEpoch {
 			continue
 		}
 		result := epochResult{sampleRate: f.measureSampleRate(), misses: map[string]bool{}}
@@ -170,8 +223,7 @@ func (f *faultyFleet) run(inject fault, offset float64) (results []epochResult) 
 			result.weights = append(result.weights, edge.Weight)
 		}
 		for region, shard := range f.shardOf {
-			part := testFleet{fleetContract: f.fleetContract, edges: slices.DeleteFunc(slices.Clone(f.edges), func(edge *testEdge) bool { return edge.Region != region })}
-			if part.measureErrors()[allocator.ScopeRegion] > 1.01 {
+			if f.selectRegion(region).measureErrors()[allocator.ScopeRegion] > 1.01 {
 				result.misses[region] = hasShortfall[shard]
 			}
 		}
@@ -199,11 +251,49 @@ func electLeader(shard int, isCutOff bool) fault {
 		if f.isCutOff[shard] = isCutOff && f.elapsed >= 0; f.elapsed != 0 {
 			return
 		}
-		checkpoint := f.planners[shard].ExportCheckpoint()
-		f.planners[shard] = allocator.NewPlanner(2, f.buildShardConfig(shard))
-		f.check(f.planners[shard].RestoreCheckpoint(checkpoint))
+		f.replacePlanner(shard, f.planners[shard].ExportCheckpoint())
 		for _, observation := range f.observations {
 			f.planners[shard].ObserveSummary(observation)
+		}
+	}
+}
+
+func (f *faultyFleet) replacePlanner(shard int, checkpoint []byte) {
+	f.term++
+	f.planners[shard] = allocator.NewPlanner(f.term, f.buildShardConfig(shard))
+	f.check(f.planners[shard].RestoreCheckpoint(checkpoint))
+}
+
+// recoverShard ends an outage of 15 s with a planner that has no loads, and either the checkpoint of
+// a backup from before the outage or none. The shard's edges connect 1 s later.
+func recoverShard(shard int, hasBackup bool) fault {
+	return func(f *faultyFleet) {
+		f.isPaused[shard] = f.isDuring(-15, 0)
+		for region, owner := range f.shardOf {
+			f.isDisconnected[region] = owner == shard && f.isDuring(-15, 1)
+		}
+		if f.elapsed == -50 && hasBackup {
+			f.backup = f.planners[shard].ExportCheckpoint()
+		} else if f.elapsed == 0 {
+			f.inboxes[shard] = nil
+			f.replacePlanner(shard, f.backup)
+		}
+	}
+}
+
+// stopRelay disconnects the edges of fra for 6 s, after which they send their own summaries until a relay returns.
+func stopRelay(f *faultyFleet) {
+	f.isDisconnected["fra"] = f.isDuring(0, 6)
+	if f.directCount = 0; f.isDuring(0, 20) {
+		f.directCount = len(f.selectRegion("fra").edges)
+	}
+}
+
+// splitSite divides the edges of fra into bundleCount bundles, apart from directCount that bypass the relay.
+func splitSite(directCount, bundleCount int) fault {
+	return func(f *faultyFleet) {
+		if f.elapsed == 0 {
+			f.directCount, f.bundleCount = directCount, bundleCount
 		}
 	}
 }
@@ -262,6 +352,11 @@ func floodRegion(isCutOff bool) fault {
 // Each fault slides across an epoch. A run is compared with one that has the same loads and no fault.
 func TestNoFaultDestroysAnEpoch(t *testing.T) {
 	type scenario struct{ inject, control fault }
+	relayScenarios := map[string]scenario{
+		"relay that stops":          {inject: stopRelay},
+		"edges that bypass a relay": {inject: splitSite(6, 1)},
+		"site in several bundles":   {inject: splitSite(0, 3)},
+	}
 	scenarios := map[string]scenario{
 		"outage of the busy shards": {inject: func(f *faultyFleet) { f.isPaused[1], f.isPaused[2] = f.elapsed >= 0, f.elapsed >= 0 }},
 		"late planning shard":       {inject: startPlanningShardLate},
@@ -281,9 +376,16 @@ func TestNoFaultDestroysAnEpoch(t *testing.T) {
 		for _, isCutOff := range []bool{false, true} {
 			scenarios[fmt.Sprintf("election in shard %d, cut off %t", shard, isCutOff)] = scenario{inject: electLeader(shard, isCutOff)}
 		}
+		for _, hasBackup := range []bool{false, true} {
+			scenarios[fmt.Sprintf("recovery of shard %d, backup %t", shard, hasBackup)] = scenario{inject: recoverShard(shard, hasBackup)}
+		}
 	}
+	maps.Copy(scenarios, relayScenarios)
 	for name, test := range scenarios {
 		for setupName, setup := range listFleetSetups() {
+			if _, needsRelay := relayScenarios[name]; needsRelay && !setup.hasRelay {
+				continue
+			}
 			t.Run(name+"/"+setupName, func(t *testing.T) {
 				t.Parallel()
 				var expected []epochResult

@@ -32,7 +32,7 @@ type Plan struct {
 	IsProvisional bool
 	// Load is the expected load.
 	Load float64
-	// Weight is the packets per sampled packet. The fleet budget counts on it, so the edge never uses a lower one.
+	// Weight is the packets per sampled packet. The fleet budget counts on it, so only ComputeWeight lowers it.
 	Weight float64
 	// Allowance limits the samples while no coordinator answers. The allowances of a fleet sum to at most its budget.
 	Allowance float64
@@ -95,9 +95,9 @@ func (p *Plan) computeScopeQuantum(load float64) float64 {
 	return min(p.region.computeQuantum(loadChange), p.fleet.computeQuantum(loadChange))
 }
 
-// ComputeWeight returns the planned weight, raised as far as the edge budget needs at load.
+// ComputeWeight returns the planned weight, raised as far as the edge budget needs at load, and lowered if no load explains it.
 func (p *Plan) ComputeWeight(load float64) float64 {
-	return max(p.Weight, computeMinEdgeWeight(load/epochSeconds, p.EdgeSampleRate))
+	return max(min(p.Weight, p.computeWeightLimit(load)), computeMinEdgeWeight(load/epochSeconds, p.EdgeSampleRate))
 }
 
 // ExceedsAllowance reports whether load gives more samples at the planned weight than the allowance.
@@ -105,13 +105,6 @@ func (p *Plan) ExceedsAllowance(load float64) bool { return load > p.Allowance*p
 
 // MaxWeight bounds the weight that an edge uses.
 const MaxWeight = maxWeight
-
-// IsExhausted reports whether the plan leaves the edge no samples at any load, although the edge budget does. Its
-// solver has found no weight that fits, so no budget is kept by following it.
-func (p *Plan) IsExhausted() bool {
-	const limit = maxWeight / 2
-	return p.Weight > limit && computeMinEdgeWeight(traffic.DefaultPeakPacketRate, p.EdgeSampleRate) < limit/minSampleCount
-}
 
 // NewBuiltInPlan returns the plan of an edge that has not heard from a coordinator. It samples as the default
 // contract's tightest edge does, within an equal share of the budget of a large fleet, and does not round.

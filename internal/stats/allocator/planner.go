@@ -179,10 +179,15 @@ func (p *Planner) Plan(now time.Time) []Update {
 	p.explanation = nil
 
 	updates, sites := make([][]Update, len(p.regions)), p.planSites(now)
+	fleetEdgeCount := p.rosterCount
+	for _, edgeCount := range p.config.OtherEdgeCounts {
+		fleetEdgeCount += edgeCount
+	}
 	parallel.Run(len(p.regions), func(i int) {
 		r := &p.solution.regions[i]
 		for j, edge := range p.regions[i].edges {
 			edge.planned = p.solution.planEdge(&p.loads.Regions[i].Edges[j], r)
+			edge.planned.weight = min(edge.planned.weight, p.solution.computeWeightLimit(&edge.planned, fleetEdgeCount))
 			next := p.buildPlan(edge, r)
 			next.site = p.selectSitePlan(edge, sites[i], now)
 			// An edge hints until its plan names its load, so a change well below a hinted one is answered too.

@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math"
@@ -32,13 +33,17 @@ type exchange struct {
 	ownBudget    float64
 	// solvedShards has those of shards that were neither unknown nor silent in the newest solution. Only they may get its limits.
 	solvedShards map[string]bool
+	// exportedLimits caches the results of ExportLimits for the newest solution.
+	exportedLimits map[string][]byte
 	// grants has what the last two replies gave each of shards. The last one may have been lost.
 	grants map[string][2]grant
 	// regions has the statistics of each region of the fleet, by name, as its shard last reported them.
 	regions map[string]ownedRegion
 
-	limits     *fleetLimits
-	importedAt time.Time
+	limits *fleetLimits
+	// encodedLimits is limits as ImportLimits got them, or nil.
+	encodedLimits []byte
+	importedAt    time.Time
 	// caseBudgets is this shard's share of the fleet budget under limits.
 	caseBudgets [caseCount]float64
 	// partitionBudgets is the lowest caseBudgets since importedAt. A surge raises those without the first shard's knowledge.
@@ -174,7 +179,7 @@ func (e *exchange) keepRole(needsLimits bool) {
 		clear(e.solvedShards)
 		clear(e.regions)
 	} else {
-		e.limits, e.caseBudgets, e.partitionBudgets = nil, [caseCount]float64{}, [caseCount]float64{}
+		e.limits, e.encodedLimits, e.caseBudgets, e.partitionBudgets = nil, nil, [caseCount]float64{}, [caseCount]float64{}
 	}
 }
 
@@ -202,7 +207,7 @@ func (s *loadStatistics) validate(shard string) error {
 
 // ExportLimits returns the encoded fleet limits of the first shard's newest plan: the reply
 // to ImportStatistics. It returns nil while the planner is still learning the loads, and if shard was unknown
-// or silent in that plan: its limits then fit only the other shards into what is left of the budget.
+// or silent in that plan: its limits then fit only the other shards into what is left of the budget. The result is read-only.
 func (p *Planner) ExportLimits(shard string) []byte {
 	e := &p.exchange
 	if p.isProvisional || !e.solvedShards[shard] {
@@ -211,7 +216,10 @@ func (p *Planner) ExportLimits(shard string) []byte {
 	limits := p.solution.limits
 	limits.ShardBudget = e.shardBudgets[shard]
 	e.grants[shard] = [2]grant{e.grants[shard][1], {limits.ShardBudget, limits.Budget, p.solution.countEdges(), e.ownBudget, e.shardBudgets}}
-	return encodeExchange(limits)
+	if e.exportedLimits[shard] == nil {
+		e.exportedLimits[shard] = encodeExchange(limits)
+	}
+	return e.exportedLimits[shard]
 }
 
 // ImportLimits makes the planner of any other shard plan under the fleet's limits, until the
@@ -220,16 +228,19 @@ func (p *Planner) ImportLimits(now time.Time, encoded []byte) error {
 	if len(encoded) == 0 || !p.config.NeedsLimits {
 		return nil
 	}
-	imported := new(fleetLimits)
-	if err := decodeExchange(encoded, imported); err != nil {
-		return fmt.Errorf("decode the fleet limits: %w", err)
+	e := &p.exchange
+	if !bytes.Equal(encoded, e.encodedLimits) {
+		imported := new(fleetLimits)
+		if err := decodeExchange(encoded, imported); err != nil {
+			return fmt.Errorf("decode the fleet limits: %w", err)
+		}
+		if !(imported.Relaxation.MeanWeight > 0 && imported.Scope.Preferred.Weight >= 1 && imported.WatchMaxWeight >= 1) {
+			return fmt.Errorf("fleet limits have mean weight %g and largest weight %g", imported.Relaxation.MeanWeight, imported.Scope.Preferred.Weight)
+		}
+		p.isPlanStale = p.isPlanStale || !reflect.DeepEqual(imported, e.limits)
+		e.limits, e.encodedLimits = imported, bytes.Clone(encoded)
 	}
-	if !(imported.Relaxation.MeanWeight > 0 && imported.Scope.Preferred.Weight >= 1 && imported.WatchMaxWeight >= 1) {
-		return fmt.Errorf("fleet limits have mean weight %g and largest weight %g", imported.Relaxation.MeanWeight, imported.Scope.Preferred.Weight)
-	}
-	p.isPlanStale = p.isPlanStale || !reflect.DeepEqual(imported, p.exchange.limits)
-	p.exchange.limits = imported
-	p.exchange.importedAt, p.exchange.partitionBudgets = now, p.exchange.caseBudgets
+	e.importedAt, e.partitionBudgets = now, e.caseBudgets
 	return nil
 }
 
@@ -260,7 +271,7 @@ func (e *exchange) recordFleetSolution(s *solution) {
 		return nominalWork + part.computeSpareAllowance(nominalWork)
 	}
 	e.ownBudget = computeBudget(0)
-	e.shardBudgets, e.solvedShards = map[string]float64{}, map[string]bool{}
+	e.shardBudgets, e.solvedShards, e.exportedLimits = map[string]float64{}, map[string]bool{}, map[string][]byte{}
 	for index, name := range slices.Sorted(maps.Keys(e.shards)) {
 		e.shardBudgets[name] = computeBudget(1 + index)
 		e.solvedShards[name] = !e.isSilent(e.shards[name].importedAt)

@@ -71,6 +71,8 @@ type fleetLimits struct {
 	Work, MaxEdgeLoad float64
 	// StartAllowance is the least allowance of a joining host whose StartWeight exceeds 1. Release 2b44958 sends none.
 	StartAllowance float64
+	// MaxLoad is the fleet's load in the largest case of the envelope. Release 069217c1 sends none.
+	MaxLoad float64
 }
 
 // scopePlan is what the target of a region or of the fleet demands of its edges.
@@ -133,6 +135,7 @@ func (p problem) solveFleet(watches []watch) *solution {
 	limits.Uplink = p.divideUplink()
 	limits.Envelope = p.newEnvelope()
 	limits.Load = limits.Envelope.Baseline.applyTo(limits.Load)
+	limits.MaxLoad = max(limits.Envelope.ceiling, limits.Load.High)
 	s := p.newSolution(limits)
 	s.sumLengths()
 	s.limits.Scope.MaxWeights = s.findScopeWeights(s.getFleetGoal(), limits.Load)

@@ -224,12 +224,15 @@ func (m Memory) Restore(recent Memory) {
 }
 
 // MergeMemories returns the sum of the memories of shards. rosterCounts has the
-// present size of each one's roster, which stands in where its memory lacks that.
-func MergeMemories(memories []Memory, rosterCounts []int) Memory {
-	merged := Memory{}
-	for _, memory := range memories {
+// present size of each one's roster, which stands in where its memory lacks that. usualLoads stands in for the
+// packets of the epochs that a shard has lost, as in a recovery. Those after its newest report are only late.
+func MergeMemories(memories []Memory, rosterCounts []int, usualLoads []float64) Memory {
+	merged, newestReports := Memory{}, make([]traffic.Epoch, len(memories))
+	for index, memory := range memories {
 		for epoch := range memory {
-			merged[epoch] = EpochLoad{}
+			if merged[epoch] = (EpochLoad{}); memory[epoch].EdgeCount > 0 {
+				newestReports[index] = max(newestReports[index], epoch)
+			}
 		}
 	}
 	for epoch, sum := range merged {
@@ -237,6 +240,9 @@ func MergeMemories(memories []Memory, rosterCounts []int) Memory {
 			added, exists := memory[epoch]
 			if !exists || added.RosterCount < added.EdgeCount {
 				added.RosterCount = max(rosterCounts[index], added.EdgeCount)
+			}
+			if newest := newestReports[index]; added.EdgeCount == 0 && added.RosterCount > 0 && (newest == 0 || epoch < newest) {
+				added.Packets = usualLoads[index]
 			}
 			sum.Packets += added.Packets
 			sum.EdgeCount += added.EdgeCount

@@ -109,8 +109,28 @@ func TestEachEpochIsComparedWithItsOwnRoster(t *testing.T) {
 
 func TestEpochThatAShardLacksIsNoFall(t *testing.T) {
 	load := EpochLoad{Packets: 100, EdgeCount: 4, RosterCount: 4}
-	merged := MergeMemories([]Memory{{firstEpoch: load, firstEpoch + 1: load}, {firstEpoch: load}}, []int{4, 4})
+	merged := MergeMemories([]Memory{{firstEpoch: load, firstEpoch + 1: load}, {firstEpoch: load}}, []int{4, 4}, []float64{100, 100})
 	if actual := merged.Summarize().Baseline; actual != 200 {
 		t.Errorf("the baseline is %g, expected 200", actual)
+	}
+}
+
+// The second shard has 1 edge of 101, so an epoch counts without it.
+func TestEpochsThatAShardHasLostKeepTheMedian(t *testing.T) {
+	quiet, moved := Memory{}, Memory{}
+	for epoch := firstEpoch; epoch < firstEpoch+RiseEpochCount; epoch++ {
+		quiet[epoch], moved[epoch] = EpochLoad{Packets: 100, EdgeCount: 100, RosterCount: 100}, EpochLoad{}
+	}
+	for name, test := range map[string]struct {
+		memory   Memory
+		expected float64
+	}{
+		"no report yet":        {Memory{}, 1000},
+		"one report":           {Memory{firstEpoch + RiseEpochCount - 1: {Packets: 900, EdgeCount: 1, RosterCount: 1}}, 1000},
+		"an empty roster then": {moved, 100},
+	} {
+		if actual := MergeMemories([]Memory{quiet, test.memory}, []int{100, 1}, []float64{100, 900}).Summarize().Median; actual != test.expected {
+			t.Errorf("%s: the median is %g, expected %g", name, actual, test.expected)
+		}
 	}
 }
