@@ -186,3 +186,45 @@ func TestKeyListsWorkAcrossShardsAndAFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestEdgeThatRestartsUnderTheUplinkBudgetGetsItsLists(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t, 0, 1)
+		leader := c.findLeader(0)
+		proposed := contract.Default()
+		proposed.Budgets.FleetSummaryBytes = 30_000
+		must(leader.client.SetContract(t.Context(), proposed, false))
+		var edges []*listedEdge
+		for _, pulled := range newPulledEdges(leader.enroll("ams-1", "ams-2", "ams-3")) {
+			edge := &listedEdge{pulledEdge: pulled, controller: controller.New()}
+			edge.onMessage = edge.applyMessage
+			edge.openStreams()
+			edges = append(edges, edge)
+		}
+		epoch := firstEpoch
+		for ; epoch < firstEpoch+6; epoch++ {
+			c.endEpoch(epoch, time.Second)
+			for _, edge := range edges {
+				edge.submitEpoch(epoch, 0)
+			}
+			for _, elapsed := range []time.Duration{2500 * time.Millisecond, 7 * time.Second} {
+				c.endEpoch(epoch, elapsed)
+				time.Sleep(time.Second)
+			}
+		}
+		restarted := edges[1]
+		restarted.mutex.Lock()
+		state := restarted.controller.ExportState()
+		restarted.controller = controller.New()
+		err := restarted.controller.RestoreState(state)
+		restarted.mutex.Unlock()
+		testkit.RequireNoError(t, err)
+		restarted.openStreams()
+		testkit.WaitUntil(t, func() error {
+			if _, rounding := restarted.chooseRounding(epoch); rounding.Listing == nil {
+				return fmt.Errorf("%s has no list for epoch %d", restarted.Edge, epoch)
+			}
+			return nil
+		})
+	})
+}

@@ -42,9 +42,10 @@ func (p *Service) ObserveHint(edge traffic.EdgeID, direction traffic.Direction, 
 	p.hints[edgeDirection{edge, direction}] = hint
 }
 
-// CurrentPlan implements ingest.Planner.
+// CurrentPlan implements ingest.Planner. It is called when a stream opens, so the edge may also need its key lists.
 func (p *Service) CurrentPlan(edge traffic.EdgeID, direction traffic.Direction) []byte {
 	p.inboxMutex.Lock()
 	defer p.inboxMutex.Unlock()
+	p.openedEdges[direction].Add(uint32(edge))
 	return p.plans[edgeDirection{edge, direction}]
 }

@@ -19,6 +19,8 @@ type listState struct {
 	owner *allocator.Duplex
 	// plannedEpoch is the newest epoch that has had updates, or 0.
 	plannedEpoch traffic.Epoch
+	// repeats has the results of RepeatUpdates that have yet to be sent in plannedEpoch.
+	repeats map[traffic.EdgeID][][]byte
 }
 
 // PlanLists chooses the key lists of each epoch from the one before it, and passes the updates
@@ -48,11 +50,36 @@ func (p *Service) PlanLists(ctx context.Context, sendUpdate func(traffic.EdgeID,
 	})
 }
 
-// planDirectionLists returns the updates for epoch, unless it has done so before. It does not hold
+func (p *Service) takeOpenedEdges(direction traffic.Direction) []uint32 {
+	p.inboxMutex.Lock()
+	defer p.inboxMutex.Unlock()
+	defer p.openedEdges[direction].Clear()
+	return p.openedEdges[direction].ToArray()
+}
+
+// repeatUpdates returns the lists of the edges that have opened a stream. A message has room for one update, so each edge gets one in each call.
+func (p *Service) repeatUpdates(state *listState, direction traffic.Direction) (updates []listplanner.Update) {
+	current := p.store.State().Catalog
+	for _, id := range p.takeOpenedEdges(direction) {
+		if edge := current.Edge(traffic.EdgeID(id)); edge != nil {
+			state.repeats[edge.ID] = state.RepeatUpdates(edge.Region, edge.ID, state.plannedEpoch)
+		}
+	}
+	for id, pending := range state.repeats {
+		if len(pending) == 0 {
+			delete(state.repeats, id)
+			continue
+		}
+		updates, state.repeats[id] = append(updates, listplanner.Update{Edge: id, Encoded: pending[0]}), pending[1:]
+	}
+	return updates
+}
+
+// planDirectionLists returns the updates for epoch, and in later calls those of repeatUpdates. It does not hold
 // plannerMutex while it merges, so plans do not wait for it.
 func (p *Service) planDirectionLists(ctx context.Context, state *listState, direction traffic.Direction, epoch traffic.Epoch) ([]listplanner.Update, error) {
 	if state.plannedEpoch == epoch {
-		return nil, nil
+		return p.repeatUpdates(state, direction), nil
 	}
 	var limits *allocator.ListLimits
 	err := p.usePlanner(func(planner *allocator.Duplex, _ time.Time) error {
@@ -68,7 +95,10 @@ func (p *Service) planDirectionLists(ctx context.Context, state *listState, dire
 		return nil, err
 	}
 	isFirst := state.plannedEpoch == 0
-	state.plannedEpoch = epoch
+	state.plannedEpoch, state.repeats = epoch, map[traffic.EdgeID][][]byte{}
+	if isFirst {
+		p.takeOpenedEdges(direction) // Every edge opens a stream to a new leader.
+	}
 	stored := p.store.State()
 	if epoch-1 < stored.Cutoff {
 		return nil, nil

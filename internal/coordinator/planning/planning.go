@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -55,6 +56,8 @@ type Service struct {
 	plans     map[edgeDirection][]byte
 	// backfillPeaks holds the highest loads that ObservePeak has had since the last plan.
 	backfillPeaks map[edgeDirection]forecast.Peak
+	// openedEdges has the edges that have opened a stream since PlanLists last ran, by direction.
+	openedEdges [traffic.DirectionCount]roaring.Bitmap
 
 	// plannerMutex protects the fields below, and is taken before inboxMutex.
 	plannerMutex sync.Mutex

@@ -58,6 +58,8 @@ type Controller struct {
 	// share is from the newest plan whose sender knew the fleet's usual bytes.
 	share    bytebudget.Share
 	profiles bytebudget.Window
+	// statedBytes is the usual size that the last summary stated, or 0.
+	statedBytes float64
 	// storedProfile follows the usual profile in steps, so that State seldom changes.
 	storedProfile bytebudget.Profile
 

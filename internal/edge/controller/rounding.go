@@ -31,6 +31,8 @@ type Rounding struct {
 	canFeed bool
 
 	usual bytebudget.Profile
+	// statedBytes is as in Controller.
+	statedBytes float64
 	// isPlanned is false if the rates are not those of a coordinator's plan for the edge's load.
 	isPlanned bool
 }
@@ -65,7 +67,8 @@ func (c *Controller) ChooseRounding(epoch traffic.Epoch, packetCount uint64, pro
 	// A new share and a new watch need no boundary, so they come from the newest plan.
 	rounding := Rounding{
 		Quantum: omitSmall(plan.ComputeQuantum(load)), ByteLimit: int(plan.ByteLimit),
-		Share: c.share, usual: c.profiles.Usual(), isPlanned: !plan.IsProvisional, HasFineLengths: plan.HasByteTarget, ShortFactor: plan.ShortFactor,
+		Share: c.share, usual: c.profiles.Usual(), statedBytes: c.statedBytes,
+		isPlanned: !plan.IsProvisional, HasFineLengths: plan.HasByteTarget, ShortFactor: plan.ShortFactor,
 	}
 	rounding.Site, rounding.canFeed = plan.ComputeSiteLimits(load)
 	for _, watched := range c.plan.WatchedKeys {
@@ -100,7 +103,12 @@ func (r *Rounding) Seal(edge traffic.EdgeID, instanceID uint64, measurement sket
 	keys := profile.RecountHeavyKeys(&measurement, r.usual.KeyCounts)
 	// A fixed budget can limit an edge from its first epoch on, and that edge needs usual bytes too.
 	isFlood := keys.IsFlood(r.usual.KeyCounts) && (r.usual.Bytes > 0 || r.Share.Mode != bytebudget.ModeFixed)
-	options.Budget = summary.Budget{IsSet: true, UsualBytes: int(r.usual.Bytes), LimitBytes: r.Share.ComputeLimit(r.usual, keys), IsFlood: isFlood}
+	// A median can jump. The planner has divided a fixed budget by the usual bytes that it knows.
+	planned := r.usual
+	if r.Share.Mode == bytebudget.ModeFixed && r.statedBytes > 0 {
+		planned.Bytes = min(planned.Bytes, r.statedBytes)
+	}
+	options.Budget = summary.Budget{IsSet: true, UsualBytes: int(r.usual.Bytes), LimitBytes: r.Share.ComputeLimit(planned, keys), IsFlood: isFlood}
 	if r.Listing != nil {
 		options.Budget.ListChecksum = r.Listing.ComputeChecksum()
 	}
@@ -115,7 +123,7 @@ func (r *Rounding) Seal(edge traffic.EdgeID, instanceID uint64, measurement sket
 
 // ObserveProfile records a result of Rounding.Seal. It ignores one without bytes.
 func (c *Controller) ObserveProfile(profile bytebudget.Profile) {
-	if profile.Bytes == 0 {
+	if c.statedBytes = c.profiles.Usual().Bytes; profile.Bytes == 0 {
 		return
 	}
 	c.profiles.Add(profile)

@@ -125,3 +125,28 @@ func TestFloodAcrossIdleCustomersLeavesThemTheirQuantum(t *testing.T) {
 		t.Errorf("the budget is %+v, and %d customers have the quantum %g; expected a limit and %d without rounding", flooded.Budget, table.EntryCount, table.Quantum(), customerCount)
 	}
 }
+
+// Each plan follows the last summary. The keys show no flood, so the larger size becomes the usual one.
+func TestFixedUplinkBudgetHoldsWhenTheUsualSizeRises(t *testing.T) {
+	const budgetBytes = 4000
+	c, stated := New(), summary.Budget{}
+	for index := range traffic.Epoch(10) {
+		usage := bytebudget.Usage{UsualBytes: float64(stated.UsualBytes), KnownCount: min(float64(stated.UsualBytes), 1), EdgeCount: 1}
+		applyShare(t, c, 1, false, bytebudget.DivideFixed(usage, budgetBytes))
+		sampleCount := 500
+		if index >= 4 {
+			sampleCount = 200_000
+		}
+		sealed := sealSamples(t, c, firstEpoch+index, 1, func(random *rand.Rand, add func(traffic.Sample)) {
+			for range sampleCount {
+				add(traffic.Sample{SrcPrefix: uint64(math.Pow(20_000, random.Float64())), DstPort: 443})
+			}
+		})
+		if stated = sealed.Budget; stated.IsFlood || sealed.EncodedSize > 1.1*budgetBytes {
+			t.Errorf("epoch %d has %d bytes and %+v, expected at most about %d and no flood", index, sealed.EncodedSize, stated, budgetBytes)
+		}
+	}
+	if stated.UsualBytes < 2*budgetBytes {
+		t.Errorf("the usual size is %d, expected at least %d", stated.UsualBytes, 2*budgetBytes)
+	}
+}

@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -82,13 +81,13 @@ func (p *Planner) grantStartWeights() (needsSolution bool) {
 	// An assumed load must not cost a target under it, except while the budget itself rests on one.
 	prefersTargets := p.config.Contract.Budgets.FollowsLoad() && !isCold
 	needsSolution = !prefersTargets && edgeWork < s.limits.StartAllowance
+	// No other edge bounds a host's load, so the budget must hold at its stated peak. The whole of an idle fleet may be starting.
+	assumedLoad := math.Inf(1)
+	if isCold || s.limits.MaxEdgeLoad == 0 {
+		assumedLoad = p.computeAssumedRate() * epochSeconds
+	}
 	for i, region := range p.regions {
 		r := &s.regions[i]
-		// The busiest edge of the region, or else of the fleet, shows what to expect.
-		assumedLoad := cmp.Or(r.findMaxEdgeLoad(), s.limits.MaxEdgeLoad)
-		if isCold || assumedLoad == 0 {
-			assumedLoad = p.computeAssumedRate() * epochSeconds
-		}
 		for j, edge := range region.edges {
 			if !edge.needsStartWeight {
 				continue

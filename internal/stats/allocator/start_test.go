@@ -167,7 +167,7 @@ func TestSmallJoinsKeepTheTargetsUnderTheDefaultBudget(t *testing.T) {
 	}
 }
 
-// A fixed budget must hold if each host gets the load of the busiest edge.
+// A fixed budget must hold if each host gets its stated peak.
 func TestLimitSmallJoinsMissTheTargetsUnderAFixedBudget(t *testing.T) {
 	if _, multiple := runSmallJoins(t, newBudgetContract(2e6, 3), 6, 3); multiple > 1.003 {
 		t.Logf("expected failure: the fleet's error is %.2f times its target", multiple)
@@ -254,7 +254,7 @@ func TestHostsThatStopBeforeTheirFirstSummaryReleaseTheBudget(t *testing.T) {
 }
 
 // The region's busiest edge does not show the hosts' load.
-func TestLimitLargeJoinsInAQuietRegionPassAFixedBudget(t *testing.T) {
+func TestLargeJoinsInAQuietRegionKeepAFixedBudget(t *testing.T) {
 	const budget, packetRate = 50_000, 500_000
 	f := newTestFleet(t, newBudgetContract(budget, 3), appendEdge(nil, "ams", 100), 1).runEpochs(6)
 	sampleRate := 0.0
@@ -262,9 +262,7 @@ func TestLimitLargeJoinsInAQuietRegionPassAFixedBudget(t *testing.T) {
 		sampleRate += packetRate / weight
 	}
 	if sampleRate > budget {
-		t.Logf("expected failure: the hosts take %.1f times the budget", sampleRate/budget)
-	} else {
-		t.Error("the hosts keep the budget; make this a regular test, and remove the limit from the docs")
+		t.Errorf("the hosts take %.1f times the budget", sampleRate/budget)
 	}
 }
 

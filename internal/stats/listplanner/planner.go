@@ -42,6 +42,8 @@ type Result struct {
 type Planner struct {
 	shard   plannedList
 	regions map[string]*region
+	// repeatedBytes is the length of the results of RepeatUpdates since the last Plan.
+	repeatedBytes int
 }
 
 func (p *Planner) loadRegion(name string) *region {
@@ -81,6 +83,7 @@ func (p *Planner) Plan(merged *aggregate.Aggregate, limits *allocator.ListLimits
 		return Result{}, nil
 	}
 	p.AdoptLists(merged)
+	p.repeatedBytes = 0
 	var regions []*region
 	var edges []*edge
 	known := p.regions

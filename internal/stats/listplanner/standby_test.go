@@ -82,3 +82,72 @@ func TestEdgeThatStartsUnderTheUplinkBudgetHasListsInItsNextEpoch(t *testing.T) 
 		}
 	}
 }
+
+// Edge 3 restarts with a handover, and edge 9 is a host with a declared start. The lists change in every epoch.
+func TestEdgeThatStartsUnderTheUplinkBudgetGetsTheListsOfItsOwnEpoch(t *testing.T) {
+	f := newTestFleet(t)
+	f.allocator.Configure(allocator.Config{Contract: contract.Default(), Edges: f.edges, Sketch: traffic.SketchKeyed})
+	if f.runEpochs(4); f.planner.RepeatUpdates("r", 3, f.epoch) != nil {
+		t.Error("the lists are repeated although no budget binds")
+	}
+	limited := contract.Default()
+	limited.Budgets.FleetSummaryBytes = 50_000
+	f.allocator.Configure(allocator.Config{Contract: limited, Edges: f.edges, Sketch: traffic.SketchKeyed})
+	changeCount := 0
+	for range 6 {
+		f.prefixOffset += 3
+		f.runEpochs(1)
+	}
+	for range 4 {
+		f.prefixOffset += 3
+		f.runEpochs(1)
+		findLists := func(c *controller.Controller, epoch traffic.Epoch) (digests [keylist.ListCount]keylist.Digest) {
+			if listing := c.ChooseRounding(epoch, edgePackets, 1, 1).Listing; listing != nil {
+				digests = listing.Lists.Digests()
+			}
+			return digests
+		}
+		expected := [2][keylist.ListCount]keylist.Digest{findLists(f.controllers[2], f.epoch), findLists(f.controllers[2], f.epoch+1)}
+		if expected[0] != expected[1] {
+			changeCount++
+		}
+		for _, test := range []struct {
+			id      traffic.EdgeID
+			started *controller.Controller
+		}{{3, f.controllers[2]}, {3, controller.New()}, {9, controller.New()}} {
+			testkit.RequireNoError(t, test.started.ApplyPlan(f.allocator.CurrentPlan(3)))
+			for _, update := range f.planner.RepeatUpdates("r", test.id, f.epoch) {
+				testkit.RequireNoError(t, test.started.ApplyListUpdate(update))
+			}
+			for age, digests := range expected {
+				if actual := findLists(test.started, f.epoch+traffic.Epoch(age)); actual != digests || actual[keylist.RegionList] == 0 {
+					t.Errorf("edge %d has the lists %x in epoch %d, expected %x", test.id, actual, f.epoch+traffic.Epoch(age), digests)
+				}
+			}
+		}
+	}
+	if changeCount == 0 {
+		t.Error("the lists never changed")
+	}
+}
+
+// The changes of a list keep to a share of the uplink while no budget binds, so a flood can begin before they are sent.
+func TestKnownBugStandbyListsLackPrefixesThatHaveJustBecomeLarge(t *testing.T) {
+	f := newTestFleet(t)
+	small := contract.Default()
+	small.Budgets.SummaryBytes = contract.MinSummaryBytes // Sessions give small summaries beside their lists.
+	f.allocator.Configure(allocator.Config{Contract: small, Edges: f.edges, Sketch: traffic.SketchKeyed})
+	f.runEpochs(2)
+	unlistedCount := 0
+	for range 4 {
+		f.prefixOffset += 2 << 20
+		f.runEpochs(2)
+		listed := f.controllers[0].ChooseRounding(f.epoch+1, edgePackets, 1, 1).Listing.Lists.Select(traffic.SrcPrefix)
+		if !listed.Contains(traffic.IPv4Base + (f.prefixOffset+1)*40_503%(1<<24)) {
+			unlistedCount++
+		}
+	}
+	if unlistedCount == 0 {
+		t.Error("the largest prefix is always listed, so the bug is gone: make this a regular test, and remove its known issue")
+	}
+}
