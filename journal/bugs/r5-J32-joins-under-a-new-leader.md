@@ -6,4 +6,12 @@ A checkpoint is stored only once an epoch, and would lack the newest grants. A n
 
 That overstates a batch, whose hosts have shared one half. Hosts that join in the two epochs after such an election can then sample as an edge without a plan does, and `status` names the miss.
 
-The rest of J32 is a load that no plan could know, since a rate is fixed before its epoch.
+## Large hosts in a quiet region
+
+A host was assumed to get the load of its region's busiest edge, so eight hosts with 500,000 packets/s beside a quiet edge took 11.8 times a fixed budget. It is now assumed to get its stated peak, unless the fleet is idle or new. `TestLargeJoinsInAQuietRegionKeepAFixedBudget` was the expected failure.
+
+[An earlier fix](testtools-7-joins-have-no-budget.md) rejected this because small hosts would miss targets under the default budget. That budget no longer coarsens joins, and a fixed one outranks the targets. The cost: in `TestLimitSmallJoinsMissTheTargetsUnderAFixedBudget`, the fleet's error in the epoch of the joins rose from 1.99 to 3.47 times its target. `status` names it, and a token's `--peak-packet-rate` avoids it.
+
+## What remains
+
+A surge beyond `surge_growth` in an epoch's last seconds is a load that no plan could know, since a rate is fixed before its epoch (D49). `TestLimitSurgeBeyondTheEnvelopePassesTheBudget` shows it.
