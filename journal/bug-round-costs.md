@@ -132,6 +132,10 @@ The same benchmark ran alone, on one core. Other tenants slowed some sessions by
 
 The second step showed no gain. The benchmark's template has no times, and skipping them is about 2% of the last step, which most real templates do not gain. sFlow took 4.34 µs against 4.22 µs in the second session.
 
+## Samples and uplink
+
+`sketchmon simulate --edges 400 --seed 552 --skip-check` printed the same samples, budgets and summary bytes in every epoch of `steady`, `clients` and `flash-crowd` as 069217c1 did. That was after [the guards on a plan's weight](bugs/r5-guard-coarse-plans.md), with one shard and the default contract.
+
 ## Not measured
 
 - The atomic load that each call of a `collector.Worker` has gained. That package has no benchmark, and `bench/datapath` calls the meter below it.
