@@ -165,3 +165,7 @@ No second reader has checked these yet.
 | A percentile of a changed customer need not cover the epochs under a late map. | **Looser** than the last commit, which contradicted the manual and failed. As 069217c1 for such a key, and stricter for the total. |
 | The sample rows of a backlog are due 35 s after the edge's return, not 25 s. | **Looser** by one epoch. The summaries have 25 s, and [the rows follow](../docs/internals/sample-rows.md#one-minute) with one call in each epoch. Seed 600312 had them after 25.8 s. |
 | A host that joins under a coordinator's wrong clock may be expected 0.5 s earlier. | **Looser** by one epoch without traffic, for a join within 0.5 s after a boundary. A host's own wrong clock had that allowance, and the product cannot tell which is wrong. |
+
+## The fault checker and recounts
+
+An edge that starts without a leader now counts its first epochs again under the map that it gets. The checker knew only the map of the measurement, and reported such an answer as wrong in one loaded run of `TestFaults/recovery`. The harness now records each recount, and the checker takes its map for a summary that is sent afterwards. Pulls and sample rows must still have the measurement's map, and every total is checked as before.

@@ -155,7 +155,7 @@ func (c *checker) mayCountCustomers(sent exchange, h *summaryHistory) bool {
 	return c.mayHaveClusterMap(h) || !readsSamples && h.hasCountsByCustomer()
 }
 
-// hasCountsByCustomer reports whether one spool has both measured with a map that is not empty and sent a countable
+// hasCountsByCustomer reports whether one spool has both measured or recounted with a map that is not empty, and sent a countable
 // summary. The empty map of another spool, such as that of a clone that has just started, does not affect that summary.
 func (h *summaryHistory) hasCountsByCustomer() bool {
 	return slices.ContainsFunc(h.events, func(sending edgeEvent) bool {
@@ -166,6 +166,8 @@ func (h *summaryHistory) hasCountsByCustomer() bool {
 		for _, event := range h.events {
 			if event.Spool == sending.Spool && event.CustomerMap != "" {
 				customerMaps = append(customerMaps, event.CustomerMap)
+			} else if event.Spool == sending.Spool && event.RecountedMap != "" && event.Time.Before(sending.Time) {
+				customerMaps = []string{event.RecountedMap}
 			}
 		}
 		return len(customerMaps) > 0 && !slices.Contains(customerMaps, "0")
@@ -278,6 +280,8 @@ func (c *checker) checkEvents(h *summaryHistory) {
 		switch {
 		case event.IsThinned:
 			lowerTime(&h.thinnedAt, event.Time)
+		case event.RecountedMap != "":
+			c.counts["recounts"]++
 		case event.Sent != nil:
 			if c.counts["summaries sent"]++; event.Sent.HasKeyList {
 				c.counts["summaries sent with a key list"]++

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"testing"
+	"time"
 
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -18,6 +19,12 @@ func TestCheckerMatchesEachCustomerMapWithItsSpool(t *testing.T) {
 	}{
 		"an earlier map": {listEvents("edge", "4", ""), true},
 		"the empty map":  {listEvents("edge", "0", ""), false},
+		"a recount before the sending": {
+			[]edgeEvent{{CustomerMap: "0"}, {RecountedMap: "4"}, {Time: time.Unix(1, 0), Sent: &sentSummary{}}}, true,
+		},
+		"a recount after the sending": {
+			[]edgeEvent{{CustomerMap: "0"}, {Sent: &sentSummary{}}, {Time: time.Unix(1, 0), RecountedMap: "4"}}, false,
+		},
 		"a clone with the empty map": {
 			append(listEvents("edge", "4", ""), listEvents("clone", "0", traffic.ReasonStartedMidEpoch)...), true,
 		},

@@ -26,6 +26,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rivermark/sketchmon/internal/api/client"
+	"github.com/rivermark/sketchmon/internal/customer"
 	"github.com/rivermark/sketchmon/internal/edge"
 	"github.com/rivermark/sketchmon/internal/edge/join"
 	"github.com/rivermark/sketchmon/internal/lab/workload"
@@ -132,6 +133,9 @@ func (c *child) hostEdges() error {
 				ctx = h.configureJoin(ctx, &config, name)
 			} else if config.Credential, err = credential.Load(client.CredentialPath(c.Edges.CredentialDirectory, name)); err != nil {
 				return err
+			}
+			config.OnRecount = func(epoch traffic.Epoch, customers *customer.Map) {
+				h.emitEvent(edgeEvent{Edge: config.Credential.EdgeID, Epoch: epoch, RecountedMap: strconv.Itoa(customers.PrefixCount())})
 			}
 			if c.Edges.HasEgress && index != ingressOnlyIndex {
 				config.EgressInput = newInput(h, index, config.Credential.EdgeID, traffic.Egress)

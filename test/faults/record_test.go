@@ -47,6 +47,8 @@ type edgeEvent struct {
 	// CustomerMap is the number of prefixes in the map that a measurement used, and Lost what its input dropped.
 	CustomerMap string         `json:",omitempty"`
 	Lost        workload.Count `json:",omitzero"`
+	// RecountedMap is the number of prefixes in the map under which the edge has sealed the epoch again. Its samples keep CustomerMap.
+	RecountedMap string `json:",omitempty"`
 	// IsPreviousSealed states that this process has measured the previous epoch, and has had time to spool it.
 	IsPreviousSealed bool `json:",omitempty"`
 }
@@ -69,7 +71,7 @@ func selectEvents(events []edgeEvent, direction traffic.Direction) (selected []e
 		if event.Sent != nil && direction == traffic.Egress {
 			event.Sent = cmp.Or(event.SentEgress, &sentSummary{Digest: event.Sent.Digest, Missing: traffic.ReasonDirectionNotCounted})
 		}
-		if event.SentEgress = nil; event.Sent != nil || event.Outcome != 0 || event.Direction == direction {
+		if event.SentEgress = nil; event.Sent != nil || event.Outcome != 0 || event.RecountedMap != "" || event.Direction == direction {
 			selected = append(selected, event)
 		}
 	}
