@@ -17,4 +17,6 @@
 
 **Cost.** By calculation, a large upload has about seven more commits, and writes its first MiB twice.
 
-**What is left.** Another shard still fetches a chunk in one call of at most a minute, which it repeats at further members after 5 s. A change of rules or labels is still one command on shard 0.
+**Other shards.** They fetch a chunk in one call, and repeat it at further members after 5 s. That call had a minute, and now has five (`TestShardCopiesAMapOverASlowLink`).
+
+**What is left.** A change of rules or labels is still one command on shard 0 (`TestKnownBugLargeChangeOfLabelsFailsOverSlowLinks`). Staging it was not tried.

@@ -17,4 +17,4 @@
 
 **Cost.** Two shards' stored changes can differ in rules that one of them has since replaced. A shard that copies a long backlog can hold older rules until its last page. The sets that an earlier feature version has stored stay until their compaction.
 
-**The fetch.** A new shard still fetched a snapshot in one message of at most 512 MiB, and a whole copy had one minute. A change of over 4 MiB now travels in its stored values, with a hash of all, and the minute limits each call. `TestShardCopiesALargeChange` copies 5 MB over a link on which one message would time out, and `TestLargeSnapshotIsReadInChunks` checks the chunks. No catalog of 512 MiB was run.
+**The fetch.** A new shard still fetched a snapshot in one message of at most 512 MiB, and a whole copy had one minute. A change of over 4 MiB now travels in its stored values, with a hash of all, and only each call has a timeout. `TestShardCopiesALargeChange` copies 5 MB over a link on which one message would time out, and `TestLargeSnapshotIsReadInChunks` checks the chunks. No catalog of 512 MiB was run.
