@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,6 +35,7 @@ func (c *Catalog) DescribeChange(change Change) string {
 	d.addIf(change.UsedJoinToken != "", "use join token "+change.UsedJoinToken)
 	addList(&d, "update", change.UpdatedEdges, c.describeUpdate)
 	addList(&d, "remove", change.RemovedEdges, nameEdge)
+	addList(&d, "void the join receipt of", slices.Sorted(maps.Keys(change.ReceiptEpochs)), func(name string) string { return name })
 	addList(&d, "end", change.Departures, func(end Departure) string { return nameEdge(end.Edge) + " at " + formatStart(end.EndEpoch) })
 	addList(&d, "start", change.Arrivals, func(start Arrival) string { return nameEdge(start.Edge) + " at " + formatStart(start.FirstEpoch) })
 	addList(&d, "move", change.Moves, func(move Move) string { return fmt.Sprintf("%s to shard %d", move.Region, move.To) })

@@ -54,6 +54,8 @@ type Change struct {
 	Backdating   *Backdating   `json:"backdating,omitempty"`
 	// Recoveries is set in a snapshot, from feature version 4.
 	Recoveries *Recoveries `json:"recoveries,omitempty"`
+	// ReceiptEpochs replace those of their names in Recoveries. They need feature version 5.
+	ReceiptEpochs map[string]traffic.Epoch `json:"receipt_epochs,omitempty"`
 
 	// Fences start moves of regions. Moves commits them, and AbortedMoves names the regions that stay.
 	Fences       []Move   `json:"fences,omitempty"`
@@ -143,7 +145,7 @@ func (c Change) IsEmpty() bool {
 	return c.Audit == nil && len(c.APITokens) == 0 && c.Fencing == nil && c.AlertRules == nil && len(c.AddedRelays)+len(c.RemovedRelays) == 0 &&
 		len(c.AddedEdges)+len(c.UpdatedEdges)+len(c.RemovedEdges)+len(c.RedatedEdges)+len(c.Departures)+len(c.Arrivals)+len(c.DelayedEnds) == 0 &&
 		len(c.Shards)+len(c.JoinTokens)+len(c.Labels)+len(c.VerifiedEdges)+len(c.Amendments) == 0 && c.Contract == nil && c.Schema == nil && c.Activation == nil && c.Confirmation == nil &&
-		c.AnnouncedEpoch == 0 && !c.EndsAnnouncement && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves) == 0
+		c.AnnouncedEpoch == 0 && !c.EndsAnnouncement && c.FeatureVersion == 0 && len(c.Fences)+len(c.Moves)+len(c.AbortedMoves)+len(c.ReceiptEpochs) == 0
 }
 
 // HasDatedRecords reports whether the change adds to the past rosters, contracts or schemas, which a catalog holds until Prune.

@@ -10,7 +10,7 @@ import (
 )
 
 // A join that a recovery has lost was authorized when it took place. Its host proves it with a receipt that
-// a coordinator has signed, and then needs no usable token. See journal/join-receipts.md.
+// a coordinator has signed, and its token then need not be usable. See journal/join-receipts.md.
 
 // JoinReceipt states that the catalog of Version had an edge that a host had enrolled with Token. It needs feature version 5.
 type JoinReceipt struct {
@@ -33,7 +33,11 @@ func (c *Catalog) IssueReceipt(request Join, now time.Time) *JoinReceipt {
 }
 
 // AttachReceipt returns request with receipt and its token, if the receipt proves a lost join. The caller has verified the signature.
+// The request must have that token or a listed one, so that a copy of the host's data directory alone enrolls nothing.
 func (c *Catalog) AttachReceipt(request Join, receipt JoinReceipt) Join {
+	if listed, err := c.FindJoinToken(request.JoinTokenHash); (err != nil || listed.IsLeaked()) && !bytes.Equal(request.JoinTokenHash, receipt.Token.TokenHash) {
+		return request
+	}
 	proved := request
 	proved.Receipt, proved.JoinTokenHash = &receipt, receipt.Token.TokenHash
 	if c.provesLostJoin(proved) {
@@ -47,7 +51,7 @@ func (c *Catalog) AttachReceipt(request Join, receipt JoinReceipt) Join {
 }
 
 // provesLostJoin reports whether the receipt of request is from a branch that a recovery has lost, and has not been used. The edge of
-// a used receipt has a record until a Prune after its Epoch. An operator voids a receipt by revoking a token of that name as leaked.
+// a used receipt has a record until a Prune after its Epoch. An operator voids a receipt by a removal, or by revoking a token of that name as leaked.
 func (c *Catalog) provesLostJoin(request Join) bool {
 	receipt := request.Receipt
 	if receipt == nil || c.FeatureVersion() < FifthFeatureVersion {
@@ -56,8 +60,23 @@ func (c *Catalog) provesLostJoin(request Join) bool {
 	listed, _ := c.FindJoinToken(receipt.Token.TokenHash)
 	return receipt.ClusterID == credential.ComputeClusterID(c.NewestSchema().HashSecret) &&
 		receipt.Edge == request.LostEdgeID && receipt.Name == request.Name && bytes.Equal(receipt.Token.TokenHash, request.JoinTokenHash) &&
-		c.recoveries.Excludes(receipt.Version) && c.Edge(receipt.Edge) == nil && receipt.Epoch > c.prunedEpoch &&
+		c.recoveries.Excludes(receipt.Version) && c.Edge(receipt.Edge) == nil && receipt.Epoch > c.prunedEpoch && receipt.Epoch >= c.recoveries.ReceiptEpochs[receipt.Name] &&
 		!listed.IsLeaked() && !c.joinTokens[receipt.Token.Name].IsLeaked()
+}
+
+// PrepareVoidedReceipts returns the change for a removal of names from endEpoch, while the roster is unconfirmed. A name that is not enrolled may be
+// that of a host whose join and removal are both lost. Its receipt becomes void, so that the host needs a usable token, like any removed one.
+func (c *Catalog) PrepareVoidedReceipts(names []string, endEpoch traffic.Epoch) Change {
+	if c.unconfirmedEpoch == nil || c.FeatureVersion() < FifthFeatureVersion {
+		return Change{}
+	}
+	epochs := map[string]traffic.Epoch{}
+	for _, name := range names {
+		if edge := c.FindEdge(name); (edge == nil || c.IsRevoked(edge)) && CheckName("edge", name) == nil && endEpoch > c.recoveries.ReceiptEpochs[name] {
+			epochs[name] = endEpoch
+		}
+	}
+	return Change{ReceiptEpochs: epochs}
 }
 
 // ResolveJoinToken is FindJoinToken for request. A token that only a receipt has is returned as revoked, since

@@ -12,6 +12,13 @@ func TestOnlyTheReceiptOfALostJoinPassesTheLimitsOfItsToken(t *testing.T) {
 	token := JoinToken{Name: "fra", Region: "fra", TokenHash: []byte("join"), MaxJoinCount: 1, ExpiresAt: (backupEpoch + 5).Start(), Labels: traffic.Labels{"role": "cache"}}
 	usedUp, recreated := token, token.revoke(true)
 	usedUp.JoinCount, usedUp.ExpiresAt, recreated.TokenHash = 1, (currentEpoch + 1).Start(), []byte("other")
+	other := JoinToken{Name: "other", Region: "fra", TokenHash: []byte("other"), MaxJoinCount: 1}
+	useOther := func(_ *Catalog, j *Join, _ *JoinReceipt) { j.JoinTokenHash = other.TokenHash }
+	removeFrom := func(endEpoch traffic.Epoch) func(*Catalog, *Join, *JoinReceipt) {
+		return func(c *Catalog, j *Join, _ *JoinReceipt) {
+			applyChange(t, c, c.PrepareVoidedReceipts([]string{j.Name}, endEpoch))
+		}
+	}
 	for name, test := range map[string]struct {
 		restoredTokens []JoinToken
 		edit           func(*Catalog, *Join, *JoinReceipt)
@@ -21,7 +28,11 @@ func TestOnlyTheReceiptOfALostJoinPassesTheLimitsOfItsToken(t *testing.T) {
 		"a revoked token":                 {[]JoinToken{token.revoke(false)}, nil, true},
 		"a used-up token":                 {[]JoinToken{usedUp}, nil, true},
 		"a lost token":                    {nil, nil, true},
-		"no token in the request":         {nil, func(_ *Catalog, j *Join, _ *JoinReceipt) { j.JoinTokenHash = nil }, true},
+		"no token in the request":         {nil, func(_ *Catalog, j *Join, _ *JoinReceipt) { j.JoinTokenHash = nil }, false},
+		"another listed token":            {[]JoinToken{other.revoke(false)}, useOther, true},
+		"another token that is leaked":    {[]JoinToken{other.revoke(true)}, useOther, false},
+		"a removal after the join":        {nil, removeFrom(backupEpoch + 2), false},
+		"a removal of an earlier host":    {nil, removeFrom(backupEpoch + 1), true},
 		"an ID above the reservation":     {nil, func(_ *Catalog, j *Join, r *JoinReceipt) { j.LostEdgeID, r.Edge = 5*lostIDCount, 5*lostIDCount }, true},
 		"a leaked token":                  {[]JoinToken{token.revoke(true)}, nil, false},
 		"a leaked token of the same name": {[]JoinToken{recreated}, nil, false},

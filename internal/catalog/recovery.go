@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ type BlindSpan struct {
 	Regions []string `json:"regions,omitempty"`
 }
 
-// Recoveries is what the recoveries have left in a catalog. Its slices are replaced rather than modified.
+// Recoveries is what the recoveries have left in a catalog. Its slices and maps are replaced rather than modified.
 type Recoveries struct {
 	Branches []Branch `json:"branches,omitempty"`
 	// Activations has the last one of each shard.
@@ -51,6 +52,8 @@ type Recoveries struct {
 	// RepetitionEpoch is the LostEpoch of the first shard's first activation in feature version 5, or 0.
 	// No shard has recorded which edges repeated their amendments after an earlier recovery.
 	RepetitionEpoch traffic.Epoch `json:"repetition_epoch,omitempty"`
+	// ReceiptEpochs has, by the name of a removed host, the least Epoch of a valid JoinReceipt. It needs feature version 5.
+	ReceiptEpochs map[string]traffic.Epoch `json:"receipt_epochs,omitempty"`
 }
 
 // Excludes reports whether version belongs to a change that a recovery has lost.
@@ -68,9 +71,11 @@ func (r Recoveries) FindActivation(shard int) ShardActivation {
 	return ShardActivation{}
 }
 
-// prune returns r without the spans that ended at or before horizon.
+// prune returns r without the spans that ended at or before horizon, and without the ReceiptEpochs that it supersedes.
 func (r Recoveries) prune(horizon traffic.Epoch) Recoveries {
 	r.BlindSpans = slices.DeleteFunc(slices.Clone(r.BlindSpans), func(span BlindSpan) bool { return span.EndEpoch <= horizon })
+	r.ReceiptEpochs = maps.Clone(r.ReceiptEpochs)
+	maps.DeleteFunc(r.ReceiptEpochs, func(_ string, epoch traffic.Epoch) bool { return epoch <= horizon })
 	return r
 }
 
@@ -292,6 +297,10 @@ func (c *Catalog) applyRecovery(change Change) {
 	if change.BaseVersion != 0 {
 		c.recoveryVersion = c.version
 		r.Branches = append(slices.Clip(r.Branches), Branch{change.BaseVersion, change.Version})
+	}
+	if len(change.ReceiptEpochs) > 0 {
+		r.ReceiptEpochs = maps.Collect(maps.All(r.ReceiptEpochs))
+		maps.Copy(r.ReceiptEpochs, change.ReceiptEpochs)
 	}
 	if change.UnconfirmedEpoch != nil {
 		c.unconfirmedEpoch = change.UnconfirmedEpoch

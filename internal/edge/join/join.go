@@ -263,10 +263,8 @@ func (c Client) saveCredential(pending request, reply *ingestpb.JoinResponse, to
 // sendRequest retries until a coordinator accepts pending or ctx ends. It returns the token that it used last.
 // It replaces the Token of pending if an earlier call has enrolled an edge that was then removed. For RepeatJoin, the reply is then nil.
 func (c Client) sendRequest(ctx context.Context, pending *request, hasEnded bool) (reply *ingestpb.JoinResponse, token credential.JoinToken, err error) {
-	if token, err = credential.LoadJoinToken(c.TokenFile); err != nil && len(pending.receipt) == 0 {
+	if token, err = credential.LoadJoinToken(c.TokenFile); err != nil {
 		return nil, token, err
-	} else if err != nil {
-		token = credential.JoinToken{Coordinators: pending.lost.Coordinators, Authority: pending.lost.Authority, ClusterID: pending.lost.ClusterID}
 	}
 	// The first call outlasts ctx, so that a host that stops at once is known too.
 	callContext := context.WithoutCancel(ctx)

@@ -48,6 +48,11 @@ func (a *Admin) CorrectDates(ctx context.Context, correction api.DateCorrection)
 // CommitDates serves peercall.CommitDates. Its checks call other shards, and so precede commitChange.
 func (a *Admin) CommitDates(ctx context.Context, request peercall.Change[api.DateCorrection]) (*emptypb.Empty, error) {
 	correction := request.Value
+	if !correction.AsOf.IsZero() {
+		if err := a.voidReceipts(ctx, correction.Names, min(traffic.EpochAt(correction.AsOf), a.syncer.readCurrentEpoch()+1)); err != nil {
+			return nil, err
+		}
+	}
 	current, err := a.syncer.readBaseCatalog(ctx)
 	if err != nil {
 		return nil, err

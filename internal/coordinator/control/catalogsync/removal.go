@@ -130,6 +130,9 @@ func (a *Admin) RemoveEdges(ctx context.Context, names []string) error {
 // CommitRemoval serves peercall.CommitRemoval. It succeeds once the credentials are revoked.
 func (a *Admin) CommitRemoval(ctx context.Context, request peercall.Change[[]string]) (*emptypb.Empty, error) {
 	names := request.Value
+	if err := a.voidReceipts(ctx, names, a.syncer.readCurrentEpoch()+1); err != nil {
+		return nil, err
+	}
 	var ids []traffic.EdgeID
 	current, err := a.syncer.commitChange(ctx, request.BaseVersion, func(current *catalog.Catalog) (_ catalog.Change, err error) {
 		if ids, err = current.PrepareRemoval(names); err != nil || len(ids) == 0 {
@@ -150,6 +153,14 @@ func (a *Admin) CommitRemoval(ctx context.Context, request peercall.Change[[]str
 		_, _ = a.syncer.finishRemovals(ctx, current, selectFences(current, ids)) // After a failure, resolveFences repeats it.
 	}
 	return &emptypb.Empty{}, err
+}
+
+// voidReceipts commits catalog.PrepareVoidedReceipts. It precedes the removal, which fails for a name that a recovery has lost.
+func (a *Admin) voidReceipts(ctx context.Context, names []string, endEpoch traffic.Epoch) error {
+	_, err := a.syncer.commitChange(ctx, anyVersion, func(current *catalog.Catalog) (catalog.Change, error) {
+		return current.PrepareVoidedReceipts(names, endEpoch), nil
+	})
+	return err
 }
 
 // findReportedEpoch returns the highest epoch with a summary that a member of shard has reported, or -1.
