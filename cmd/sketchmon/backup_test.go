@@ -18,9 +18,16 @@ import (
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
-func createCoordinator(t *testing.T) provision.Coordinator {
+func reserveNode(t *testing.T) provision.Node {
 	reserve := func() coordinator.Listener { return coordinator.Listener{Listen: testkit.ReserveAddress(t)} }
-	node := provision.Node{Name: "a", Ingest: reserve(), Peer: reserve(), API: reserve()}
+	return provision.Node{Name: "a", Ingest: reserve(), Peer: reserve(), API: reserve()}
+}
+
+func createCoordinator(t *testing.T) provision.Coordinator {
+	return createCoordinatorAt(t, reserveNode(t))
+}
+
+func createCoordinatorAt(t *testing.T, node provision.Node) provision.Coordinator {
 	cluster, err := provision.Create(provision.Options{Directory: t.TempDir(), Shards: [][]provision.Node{{node}}})
 	testkit.RequireNoError(t, err)
 	return cluster.Coordinators[0]
@@ -35,9 +42,8 @@ func runRootCommand(ctx context.Context, arguments ...string) (string, error) {
 	return output.String(), err
 }
 
-// A backup of release 2b44958 identifies its cluster to a stopped coordinator only by its members' addresses.
-func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress(t *testing.T) {
-	source, target := createCoordinator(t), createCoordinator(t)
+// writeUnnamedBackup returns the path of a backup of source that names no cluster.
+func writeUnnamedBackup(t *testing.T, source provision.Coordinator) string {
 	config, err := coordinator.LoadConfig(source.ConfigFile)
 	testkit.RequireNoError(t, err)
 	replicaConfig, err := config.LoadReplicaConfig()
@@ -56,6 +62,24 @@ func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress(t *
 
 	path := filepath.Join(t.TempDir(), "backup")
 	testkit.RequireNoError(t, os.WriteFile(path, backup.Bytes(), 0o600))
+	return path
+}
+
+// Once restore refuses the backup, assert that instead, and delete the line in docs/known-issues.md.
+func TestKnownBugRestoreAcceptsAnUnnamedBackupOfAnotherClusterAtTheSameAddresses(t *testing.T) {
+	node := reserveNode(t)
+	source, target := createCoordinatorAt(t, node), createCoordinatorAt(t, node)
+	path := writeUnnamedBackup(t, source)
+	testkit.RequireNoError(t, os.RemoveAll(target.DataDirectory))
+	if _, err := runRootCommand(t.Context(), "restore", path, "--config", target.ConfigFile, "--accept-data-loss", "--retention", "2h", "--report-retention-days", "90"); err != nil {
+		t.Errorf("restore returned %v; if it refuses the other cluster's backup, the bug is gone", err)
+	}
+}
+
+// A backup of release 2b44958 identifies its cluster to a stopped coordinator only by its members' addresses.
+func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress(t *testing.T) {
+	source, target := createCoordinator(t), createCoordinator(t)
+	path := writeUnnamedBackup(t, source)
 	testkit.RequireNoError(t, os.RemoveAll(target.DataDirectory))
 	arguments := []string{"restore", path, "--config", target.ConfigFile, "--accept-data-loss"}
 	if _, err := runRootCommand(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), "--retention") {
@@ -66,7 +90,7 @@ func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress(t *
 		t.Fatalf("restore returned %v, expected a refusal of the other cluster's backup", err)
 	}
 	testkit.RequireNoError(t, os.RemoveAll(source.DataDirectory))
-	_, err = runRootCommand(t.Context(), append(arguments, "--config", source.ConfigFile)...)
+	_, err := runRootCommand(t.Context(), append(arguments, "--config", source.ConfigFile)...)
 	testkit.RequireNoError(t, err)
 	output, err := runRootCommand(t.Context(), append(arguments, "--new-addresses")...)
 	testkit.RequireNoError(t, err)
@@ -75,9 +99,9 @@ func TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress(t *
 	}
 
 	// The reissued configuration states no retention, and must inherit the flags'.
-	config, err = coordinator.LoadConfig(target.ConfigFile)
+	config, err := coordinator.LoadConfig(target.ConfigFile)
 	testkit.RequireNoError(t, err)
-	replicaConfig, err = config.LoadReplicaConfig()
+	replicaConfig, err := config.LoadReplicaConfig()
 	testkit.RequireNoError(t, err)
 	state := store.New(0)
 	node, err := replica.Open(replicaConfig, state)
