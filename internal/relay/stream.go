@@ -146,7 +146,7 @@ func (s *coordinatorStream) openChannel(edge *edgeConnection, request *ingestpb.
 	}
 	s.lastChannelID++
 	s.channels[s.lastChannelID] = edge
-	open := &ingestpb.RelayFrame_Open{Open: &ingestpb.ChannelOpen{EdgeId: request.GetEdgeId(), Nonce: request.GetNonce()}}
+	open := &ingestpb.RelayFrame_Open{Open: &ingestpb.ChannelOpen{EdgeId: request.GetEdgeId(), Nonce: request.GetNonce(), ShardCount: request.GetShardCount()}}
 	s.queueFrame(&ingestpb.RelayFrame{ChannelId: s.lastChannelID, Content: open})
 	return s.lastChannelID, nil
 }

@@ -1220,7 +1220,8 @@ type JoinRequest struct {
 	Loads []*EpochLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
 	// The ID of an earlier join with this name and token_hash, which a recovery has lost. The edge retains it if no other has it.
 	LostEdgeId uint32 `protobuf:"varint,12,opt,name=lost_edge_id,json=lostEdgeId,proto3" json:"lost_edge_id,omitempty"`
-	// With lost_edge_id, the receipt of that join. It passes every limit of the join token, which may then be absent, but no leak.
+	// With lost_edge_id, the receipt of that join. It passes every limit of the join token, but no leak.
+	// join_token must be the receipt's, or one that the cluster lists.
 	Receipt       []byte `protobuf:"bytes,14,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -491,7 +491,9 @@ type ChannelOpen struct {
 	EdgeId uint32                 `protobuf:"varint,1,opt,name=edge_id,json=edgeId,proto3" json:"edge_id,omitempty"`
 	Nonce  []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The coordinator's ingest address. A relay dials only those that its credential or an assignment lists.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// As the metadata "edge-shard-count" of a direct call; see Configuration.shard_count.
+	ShardCount    uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +547,13 @@ func (x *ChannelOpen) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *ChannelOpen) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 type RelayFeed struct {
@@ -1000,11 +1009,13 @@ const file_ingestpb_relay_proto_rawDesc = "" +
 	"assignment\x18\x0e \x01(\v2$.sketchmon.ingest.v1.RelayAssignmentH\x00R\n" +
 	"assignment\x12#\n" +
 	"\fmessage_part\x18\x10 \x01(\fH\x00R\vmessagePartB\t\n" +
-	"\acontent\"V\n" +
+	"\acontent\"w\n" +
 	"\vChannelOpen\x12\x17\n" +
 	"\aedge_id\x18\x01 \x01(\rR\x06edgeId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"G\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
+	"\vshard_count\x18\x04 \x01(\rR\n" +
+	"shardCount\"G\n" +
 	"\tRelayFeed\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\fR\x03tag\x12\x14\n" +

@@ -20,6 +20,8 @@ type relayChannel struct {
 	// edge is the record whose token hash has keyed authenticator.
 	edge          *catalog.Edge
 	authenticator relaylink.Channel
+	// shardCount is what the edge has stated. It counts only once the edge has proved its token.
+	shardCount int32
 	// session is nil until the edge's first message has proved its token. Only relayStream.Receive sets it, with relayStream.mutex.
 	session *session
 	// callCount is the unfinished calls.
@@ -49,7 +51,7 @@ func (r *relayStream) openChannel(id uint64, request *ingestpb.ChannelOpen) erro
 		return err
 	}
 	nonce := relaylink.NewNonce()
-	channel := &relayChannel{relay: r, id: id, edge: current.Edge(edgeID)}
+	channel := &relayChannel{relay: r, id: id, edge: current.Edge(edgeID), shardCount: int32(request.GetShardCount())}
 	channel.authenticator = relaylink.NewChannel(relaylink.CoordinatorSide, edgeID, channel.edge.TokenHash, request.GetNonce(), nonce)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -104,6 +106,7 @@ func (c *relayChannel) receive(sealed []byte) error {
 	case c.session != nil:
 		return c.session.Receive(encoded)
 	}
+	server.config.Roster.NoteShardCount(c.shardCount)
 	opened := server.newSession(c.edge)
 	opened.channel, opened.pulls.isSupported, opened.countsStandingQueries = c, true, true
 	c.relay.mutex.Lock()

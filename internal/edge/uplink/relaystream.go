@@ -102,6 +102,9 @@ func (u *Uplink) openRelayStream(ctx context.Context, l *link, endpoint *ingestp
 func (s *relayStream) openChannel(u *Uplink, address string) error {
 	own, nonce := u.credential.Load(), relaylink.NewNonce()
 	open := &ingestpb.ChannelOpen{EdgeId: uint32(own.EdgeID), Nonce: nonce, Address: address}
+	if readCount := u.config.ReadShardCount; readCount != nil {
+		open.ShardCount = readCount()
+	}
 	if err := s.writeFrame(&ingestpb.RelayFrame{Content: &ingestpb.RelayFrame_Open{Open: open}}); err != nil {
 		return err
 	}
