@@ -13,9 +13,9 @@
 
 **What a receipt admits.** One edge, with its former ID, name and region, and only after a restore has lost it. The edge then has a record, so the receipt is spent, also after a removal. It is void once a `Prune` could have deleted that record.
 
-A host that joined and was removed within the lost span returns, as an edge does that was enrolled before the backup. The operator prevents it by repeating `fleet token revoke --leaked`. That voids receipts by the token's name, so it also works for a token that was lost and created again. Asking the operator to approve each host was rejected: the hosts in question are those that were down during the confirmation.
+A host that joined and was removed within the lost span returns, as an edge does that was enrolled before the backup. The operator prevents it by [repeating the removal](bugs/r5-vrestore-1-2-receipts-readmit-hosts.md), or `fleet token revoke --leaked`. The latter voids receipts by the token's name, so it also works for a token that was lost and created again. Asking the operator to approve each host was rejected: the hosts in question are those that were down during the confirmation.
 
-**The receipt is not bound to the credential's token,** since `fleet rotate` would void it. It is a file of its own, so a copied `credential.yaml` still enrolls nothing without a join token. A binding would not have stopped the holder of a copied disk, who has both.
+**The receipt is not bound to the credential's token,** since `fleet rotate` would void it. The host must also present a join token, so a copied data directory alone enrolls nothing. A binding would not have stopped the holder of a copied disk, who has both.
 
 **A lost token** is listed again as `lost-HASH`, and revoked. The pending join, the labels and the placement of a new region then need no special case.
 
