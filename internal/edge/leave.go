@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/rivermark/sketchmon/internal/edge/join"
@@ -146,11 +146,19 @@ func Leave(ctx context.Context, config Config) error {
 	if e.spool, err = e.openSpool(); err != nil {
 		return err
 	}
-	defer e.spool.Close()
+	var cleanup cleanupStack
+	defer func() { _ = cleanup.run(cleanupTimeout) }() // After a timeout, a later run repeats what the files lack.
+	cleanup.push(func() { _ = e.spool.Close() })
+	e.startRecounts(&cleanup)
 	if err := e.startDelivery(ignorePull); err != nil {
 		return err
 	}
-	defer e.stopDelivery()
-	e.uplink.SetAddresses(slices.Concat(e.schemas.listAddresses(), e.Credential.Coordinators))
+	cleanup.push(e.stopDelivery)
+	// A recount needs the customer map of the leader's configuration.
+	schemaContext, stopSchemas := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopSchemas()
+	var schemaWorker sync.WaitGroup
+	cleanup.push(schemaWorker.Wait)
+	schemaWorker.Go(func() { e.schemas.run(schemaContext, e.uplink, e.Credential.Coordinators) })
 	return e.finishLeave(ctx, join.UnknownEpoch)
 }

@@ -75,6 +75,7 @@ func (e *edge) sealEpoch(epoch traffic.Epoch, measurements []meter.Measurement, 
 	retainedCount, refillCount := e.spool.CountRetained()
 	e.Metrics.retainedSummaries.Set(float64(retainedCount))
 	e.Metrics.pendingSummaries.Set(float64(len(e.spool.PendingEpochs()) + refillCount))
+	hadHeld := e.spool.HasHeld()
 	droppedCount, isHeld, err := e.spoolSummary(epoch, encoded, missing, e.keepSamples(epoch, measurements, encoded) || !e.isReadable(encoded))
 	if errors.Is(err, spool.ErrSealed) {
 		e.recordLoss(epoch, "the clock repeated the epoch, and its first summary stands")
@@ -83,7 +84,11 @@ func (e *edge) sealEpoch(epoch traffic.Epoch, measurements []meter.Measurement, 
 	e.uplink.NotifySealed()
 	e.queueRows(epoch, measurements, encoded, isHeld)
 	e.recounts.yieldToSummaries(err)
-	e.reportSpoolError(cmp.Or(err, e.spool.Compact()))
+	// A release with an error has kept its records. This sync has made its summaries durable too.
+	err = cmp.Or(err, e.spool.Compact())
+	if e.reportSpoolError(err); err == nil && !hadHeld && !isHeld {
+		e.recounts.dropRecords(epoch)
+	}
 	if droppedCount > 0 {
 		e.Metrics.droppedSummaries.Add(float64(droppedCount))
 		e.Logger.Error("the spool is full; the oldest epochs stay missing", "dropped_count", droppedCount)

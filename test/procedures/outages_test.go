@@ -107,6 +107,32 @@ func TestCutOffEdgeCountsUnderTheMapThatItGetsLate(t *testing.T) {
 	})
 }
 
+func TestLeaveOfAStoppedEdgeCountsUnderTheMapThatItGetsLate(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, func(t *testing.T) {
+		w := startMappedWorld(t)
+		testkit.RequireNoError(t, w.CreateJoinToken("pool", "ams", time.Hour))
+		h := w.NewHost("leaving")
+		h.UseJoinToken("pool")
+		h.Start()
+		time.Sleep(30 * time.Second)
+		period := w.runOutage(func() {
+			h.SetCutOff(true)
+			must(w.Admin().SetCustomers(t.Context(), formatSoleOwnerMap("cask")))
+		}, func() {
+			h.Stop()
+			h.SetCutOff(false)
+			h.OnExit = func(err error) {
+				if err != nil {
+					t.Errorf("the leave failed: %v", err)
+				}
+			}
+			h.StartLeave()
+		})
+		w.expectCompleteCount(period, "cask", false)
+	})
+}
+
 func TestEdgeWithoutAnyMapCountsByCustomerOnceItHasOne(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, func(t *testing.T) {

@@ -243,6 +243,19 @@ func (u *Uplink) attachPeakLoads(l *link, message *ingestpb.EdgeMessage) *ingest
 	return message
 }
 
+// startWatchdog calls cancel silenceTimeout after l.awaitingSince, unless a reply has arrived. The sender cannot
+// stop the timer while releaseSummaries blocks it. u.mutex must be held.
+func (u *Uplink) startWatchdog(l *link, cancel context.CancelCauseFunc) *time.Timer {
+	since := l.awaitingSince
+	return time.AfterFunc(time.Until(since.Add(silenceTimeout)), func() {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		if l.awaitingSince.Equal(since) {
+			cancel(errSilent)
+		}
+	})
+}
+
 // sendMessages returns when the stream has failed; Recv reports the cause.
 func (u *Uplink) sendMessages(ctx context.Context, cancel context.CancelCauseFunc, l *link, stream reportStream) {
 	// The watchdog is a timer, because Send blocks while the peer's window is full.
@@ -257,7 +270,7 @@ func (u *Uplink) sendMessages(ctx context.Context, cancel context.CancelCauseFun
 		if !l.awaitingSince.Equal(watchedSince) {
 			stopWatchdog()
 			if watchedSince = l.awaitingSince; !watchedSince.IsZero() {
-				stopWatchdog = time.AfterFunc(time.Until(watchedSince.Add(silenceTimeout)), func() { cancel(errSilent) }).Stop
+				stopWatchdog = u.startWatchdog(l, cancel).Stop
 			}
 		}
 		u.mutex.Unlock()
