@@ -236,6 +236,33 @@ func TestTransferOutlastsAnElection(t *testing.T) {
 	}
 }
 
+func TestFormerLeaderWithoutAQuorumEndsItsTransfer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for transferQuorumTimeout")
+	}
+	c, leader, m := startFilledCluster(t)
+	c.outrunMember(leader, m)
+	c.erase(m)
+	others := slices.DeleteFunc(slices.Clone(c.members), func(other *testMember) bool { return other == m })
+	var stepCounts [2]atomic.Int64
+	var isOpen atomic.Bool
+	for index, other := range others {
+		holdTransfers(other.node, &stepCounts[index], 1, &isOpen)
+	}
+	c.start(m)
+	waitUntil(t, "the transfer is held", func() bool { return m.node.IsReceivingSnapshot() && stepCounts[0].Load()+stepCounts[1].Load() > 1 })
+	follower := others[0]
+	if stepCounts[0].Load() > stepCounts[1].Load() {
+		follower = others[1]
+	}
+	c.kill(follower)
+	waitUntil(t, "the receiver can take another transfer", func() bool { return !m.node.IsReceivingSnapshot() })
+	isOpen.Store(true)
+	c.start(follower)
+	c.waitForVoters(c.members...)
+	c.verify(c.members...)
+}
+
 func TestKnownBugTransferStartsAgainAfterItsReceiverRestarts(t *testing.T) {
 	c, leader, m := startFilledCluster(t)
 	c.outrunMember(leader, m)

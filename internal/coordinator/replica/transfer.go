@@ -20,6 +20,8 @@ const (
 	snapshotBackoff = 500 * time.Millisecond
 	// After a pause of maxTransferPause, a transfer ignores its gate for as long.
 	maxTransferPause = 5 * time.Second
+	// transferQuorumTimeout is longer than a brief outage and its election.
+	transferQuorumTimeout = 15 * time.Second
 )
 
 // SetTransferGate makes this member call waitForIdleTime before each step of a snapshot that it sends
@@ -48,10 +50,30 @@ func (n *Node) newTransferGate(ctx context.Context) func() error {
 	}
 }
 
-// sendSnapshot goes on after a change of leader, since the state has only committed entries.
-func (n *Node) sendSnapshot(message outgoing) {
+// waitForQuorumLoss returns when ctx ends, or when no read has succeeded for transferQuorumTimeout after leadershipChanged.
+func (n *Node) waitForQuorumLoss(ctx context.Context, leadershipChanged <-chan struct{}) {
+	select {
+	case <-leadershipChanged:
+	case <-ctx.Done():
+	}
+	for readTime := time.Now(); time.Since(readTime) < transferQuorumTimeout && sleep(ctx, time.Second); {
+		readContext, cancel := context.WithTimeout(ctx, QuorumTimeout)
+		if n.ReadBarrier(readContext) == nil {
+			readTime = time.Now()
+		}
+		cancel()
+	}
+}
+
+// sendSnapshot goes on after a change of leader, since the state has only committed entries. It ends if this member then stays
+// without a quorum: the transfer may fill a slow link that the quorum needs, and the receiver refuses a faster sender meanwhile.
+func (n *Node) sendSnapshot(message outgoing, leadershipChanged <-chan struct{}) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
+	n.workers.Go(func() {
+		n.waitForQuorumLoss(ctx, leadershipChanged)
+		cancel()
+	})
 	start := time.Now()
 	sender := snapshotSender{node: n, waitForGate: n.newTransferGate(ctx)}
 	err := sender.sendState(ctx, message)

@@ -71,7 +71,8 @@ func explainVersionMismatch(err error) error {
 func (n *Node) send(message outgoing) {
 	messageType := message.message.GetType()
 	if messageType == raftpb.MsgSnap {
-		n.workers.Go(func() { n.sendSnapshot(message) })
+		changed := n.leadershipChanged
+		n.workers.Go(func() { n.sendSnapshot(message, changed) })
 		return
 	}
 	// Both links open together, so that a new leader's first append needs no handshake.
