@@ -39,6 +39,8 @@ Ten minutes of rows are a compromise. An hour would resolve six times less traff
 
 An edge that only lacks the baseline counts with its recent packets, so an idle edge that has just joined withholds nothing.
 
+Rows and recent packets count [only where they match](bugs/r5-vroutes-1-2-verification-on-other-times-and-losses.md), and the rows of a lossless time stand in for what a degraded edge has lost.
+
 ## New connections
 
 A service with long connections has 0.3% of SYNs, so 3,200 samples of all packets hold about ten. Handshakes therefore have their own selection. My first plan was to accept realistic SYNs at a port without connections. That is also what the clients of a service that is down send, and the route would then keep it down for as long as they retry. Such SYNs now need earlier handshakes that differ.

@@ -4,6 +4,8 @@
 package draw
 
 import (
+	"math"
+
 	"github.com/rivermark/sketchmon/internal/stats/interval"
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
@@ -46,6 +48,12 @@ type Sample struct {
 	addressHigh uint64
 	isIPv6      bool
 }
+
+// rowAbsenceMask is the AbsenceMask of a sample row. No other sample has it, since its edge has the sample's own selection.
+const rowAbsenceMask = math.MaxUint32
+
+// IsRow reports whether s is from the stored sample rows of an earlier time than its selection's.
+func (s *Sample) IsRow() bool { return s.AbsenceMask == rowAbsenceMask }
 
 // NewSample returns a sample with the value that readValue gives for each of Fields, and an unknown IP length.
 func NewSample(weight float64, readValue func(*traffic.Field) traffic.Value) Sample {

@@ -120,6 +120,8 @@ type tally struct {
 // tallies is indexed by any property of the packets.
 type tallies[K comparable] map[K]tally
 
+// addObservation counts sample rows and Recent only where they match. They are from another time than the
+// baseline, when a flood of another vector may have made any service a small share.
 func (t tallies[K]) addObservation(o Observation, terms []*term, readKey func(*draw.Sample) K) {
 	var maxHitWeight float64
 	for _, matches := range o.Matches {
@@ -142,18 +144,20 @@ func (t tallies[K]) addObservation(o Observation, terms []*term, readKey func(*d
 	for index := range o.Earlier.Samples {
 		// A sample that lacks a field may match although a filter on that field rejects it.
 		if sample := &o.Earlier.Samples[index]; o.Matches == nil || sample.Unobserved != 0 {
-			addSample(sample, true, findTerm(sample) >= 0, o.Earlier.MaxWeight)
+			isHit := findTerm(sample) >= 0
+			addSample(sample, isHit || !sample.IsRow(), isHit, o.Earlier.MaxWeight)
 		} else {
-			addSample(sample, true, false, 0)
+			addSample(sample, !sample.IsRow(), false, 0)
 		}
 	}
 	for index := range o.Recent.Samples {
-		addSample(&o.Recent.Samples[index], true, findTerm(&o.Recent.Samples[index]) >= 0, o.Recent.MaxWeight)
+		isHit := findTerm(&o.Recent.Samples[index]) >= 0
+		addSample(&o.Recent.Samples[index], isHit, isHit, o.Recent.MaxWeight)
 	}
 	for termIndex, matches := range o.Matches {
 		for index := range matches.Samples {
 			if sample := &matches.Samples[index]; sample.Unobserved == 0 && findTerm(sample) == termIndex {
-				addSample(sample, false, true, 0)
+				addSample(sample, sample.IsRow(), true, 0)
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/traffic"
 )
 
-// This file reads what missing edges last carried, for the verification of a filter rule.
+// This file reads what missing and degraded edges last carried, for the verification of a filter rule.
 
 const (
 	// An edge stands for the mean of its last lastRowsEpochCount epochs, unless they ended over maxLastRowsAge epochs before.
@@ -37,7 +37,7 @@ func (r *Reader) ReadLastRows(ctx context.Context, query draw.RowQuery, visit fu
 	if err != nil {
 		return draw.RowCoverage{}, err
 	}
-	if scope = selectLastEpochs(scope, selection); len(scope.Members) == 0 {
+	if scope = selectLastEpochs(scope, selection, query.IsLossless); len(scope.Members) == 0 {
 		return draw.RowCoverage{BoundWeight: func(traffic.Filter) float64 { return 0 }}, nil
 	}
 	if selection, err = rowstore.Select(ctx, db, scope); err != nil {
@@ -70,14 +70,17 @@ func (r *Reader) ReadLastRows(ctx context.Context, query draw.RowQuery, visit fu
 }
 
 // listCountedEpochs returns the epochs that selection counts of each member of scope, less scope.First. An edge without any is omitted.
-func listCountedEpochs(scope rowstore.Scope, selection *rowstore.Selection) map[traffic.EdgeID]*roaring.Bitmap {
+// isLossless is as in draw.RowQuery.
+func listCountedEpochs(scope rowstore.Scope, selection *rowstore.Selection, isLossless bool) map[traffic.EdgeID]*roaring.Bitmap {
 	epochs := map[traffic.EdgeID]*roaring.Bitmap{}
 	for _, member := range scope.Members {
-		epochs[member.ID] = roaring.New()
+		if epochs[member.ID] == nil {
+			epochs[member.ID] = roaring.New()
+		}
 		epochs[member.ID].AddRange(uint64(member.First-scope.First), uint64(member.End-scope.First))
 	}
 	for _, gap := range selection.Gaps {
-		if counted := epochs[gap.Edge]; counted != nil && !gap.Reason.IsDegradation() {
+		if counted := epochs[gap.Edge]; counted != nil && (isLossless || !gap.Reason.IsDegradation()) {
 			if counted.RemoveRange(uint64(gap.First-scope.First), uint64(gap.End-scope.First)); counted.IsEmpty() {
 				delete(epochs, gap.Edge)
 			}
@@ -87,14 +90,24 @@ func listCountedEpochs(scope rowstore.Scope, selection *rowstore.Selection) map[
 }
 
 // selectLastEpochs returns the part of scope, whose result is selection, that has the last lastRowsEpochCount epochs of each edge.
-func selectLastEpochs(scope rowstore.Scope, selection *rowstore.Selection) rowstore.Scope {
+func selectLastEpochs(scope rowstore.Scope, selection *rowstore.Selection, isLossless bool) rowstore.Scope {
 	last := rowstore.Scope{Direction: scope.Direction, First: scope.Last, Last: scope.First, Fields: scope.Fields, SumsEdges: true}
-	epochs := listCountedEpochs(scope, selection)
+	epochs := listCountedEpochs(scope, selection, isLossless)
 	for _, member := range scope.Members {
-		if counted := epochs[member.ID]; counted != nil {
-			member.End = scope.First + traffic.Epoch(counted.Maximum()) + 1
-			member.First = max(member.End-lastRowsEpochCount, 0)
-			last.Members, last.First, last.Last = append(last.Members, member), min(last.First, member.First), max(last.Last, member.End-1)
+		counted := epochs[member.ID]
+		if counted == nil {
+			continue
+		}
+		end := traffic.Epoch(counted.Maximum()) + 1
+		for offset := max(end-lastRowsEpochCount, 0); offset < end; offset++ {
+			// Each run of counted epochs is a member.
+			member.First = scope.First + offset
+			for counted.Contains(uint32(offset)) {
+				offset++
+			}
+			if member.End = scope.First + offset; member.End > member.First {
+				last.Members, last.First, last.Last = append(last.Members, member), min(last.First, member.First), max(last.Last, member.End-1)
+			}
 		}
 	}
 	return last
@@ -105,7 +118,7 @@ func describeCoverage(scope rowstore.Scope, selection *rowstore.Selection, tier 
 	covered, epochCounts := draw.RowCoverage{HasEdge: map[traffic.EdgeID]bool{}}, map[traffic.EdgeID]float64{}
 	// load is the packets of all the edges in an epoch, and minEpochCount is among those with any.
 	load, minEpochCount := 0.0, float64(lastRowsEpochCount)
-	for edge, counted := range listCountedEpochs(scope, selection) {
+	for edge, counted := range listCountedEpochs(scope, selection, false) {
 		covered.HasEdge[edge], epochCounts[edge] = true, float64(counted.GetCardinality())
 		if totals := selection.EdgeTotals[edge]; totals != nil && totals[samplerow.TotalPackets] > 0 {
 			load, minEpochCount = load+float64(totals[samplerow.TotalPackets])/epochCounts[edge], min(minEpochCount, epochCounts[edge])
