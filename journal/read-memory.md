@@ -28,4 +28,4 @@ The slowest kind is a series of an autonomous system whose count reads whole tab
 
 **Not reserved.** A pull holds at most 800 kB and a small share for each edge, admission limits their number, and their cache has 128 MiB. Older epochs are merged two at a time into `cache_bytes`. Both results outlive their read and are shared with alerts, which must not wait for a client's table, so a reservation for the read would not bound them.
 
-**In CI.** `TestEveryReadAndRuleAtItsMaximaStaysWithinTheMemoryBudget` runs 20 kinds of read and 7 of rule in virtual time, and caps the growth of the live heap at 768 MiB. Five runs measured 394 to 428 MiB, and 547 MiB with the pool of tables turned off. So it catches a read that grows by hundreds of megabytes, and only the unit tests catch a lost reservation.
+**In CI.** `TestEveryReadAndRuleAtItsMaximaStaysWithinTheMemoryBudget` runs 20 kinds of read and 7 of rule in virtual time, and caps the growth of the live heap at 768 MiB. Five runs measured 394 to 428 MiB, and 547 MiB with the pool of tables turned off. So the cap catches only a read that grows by hundreds of megabytes. The test therefore also holds each pool, and requires five reads to wait for theirs. It fails without the pool of tables, and without the reports of history or of sample rows to that.

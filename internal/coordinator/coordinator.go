@@ -34,6 +34,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
 	"github.com/rivermark/sketchmon/internal/network"
 	"github.com/rivermark/sketchmon/internal/panicguard"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/internal/wait"
 )
@@ -51,6 +52,8 @@ type Options struct {
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	// FileSystem holds the data directory. Nil selects the operating system's.
 	FileSystem vfs.FS
+	// Memory is the budget of the reads. Nil selects a share of the machine's memory.
+	Memory *querybudget.Memory
 	// StopTimeout, unless 0, makes Run return ErrStopTimeout that long after the end of its context.
 	// The coordinator then still holds its data directory, so the process should exit.
 	StopTimeout time.Duration
@@ -62,7 +65,7 @@ const ProcessStopTimeout = 25 * time.Second
 // ErrStopTimeout indicates a stop that has outlasted Options.StopTimeout.
 var ErrStopTimeout = errors.New("the coordinator has not closed its data directory in time; check its disk")
 
-// applyDefaults returns o with a value for each dependency but FileSystem.
+// applyDefaults returns o with a value for each dependency but FileSystem and Memory.
 func (o Options) applyDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.RetentionInterval = cmp.Or(o.RetentionInterval, traffic.EpochDuration)
@@ -219,6 +222,7 @@ func openCoordinator(config Config, options Options) (*coordinator, error) {
 		Clock: self, Log: self, Tasks: self, Peers: self, Reports: self, Membership: self, Features: self, Activity: self, Limits: self,
 
 		ReadBackupStatus: scheduler.ReadStatus,
+		Memory:           options.Memory,
 		Pulls:            pulls,
 		Epochs:           shardEpochs,
 		Syncer:           syncer,

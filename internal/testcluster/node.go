@@ -14,6 +14,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api/client"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/peer"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/testkit"
 )
 
@@ -25,6 +26,8 @@ type Node struct {
 	Client *client.Client
 	// StopTimeout is that of coordinator.Options. After a Stop that it has ended, Start must wait for the disk.
 	StopTimeout time.Duration
+	// Memory is that of coordinator.Options.
+	Memory *querybudget.Memory
 
 	cluster *Cluster
 	// endpoint names the source of the node's connections. A drill shares Config.Name with the node that it copies.
@@ -74,6 +77,7 @@ func (n *Node) Start() {
 	n.cancel, n.done = cancel, done
 	options := coordinator.Options{
 		StopTimeout: n.StopTimeout,
+		Memory:      n.Memory,
 		Logger:      n.cluster.Logger,
 		Now:         n.ReadClock,
 		Listen:      n.cluster.network.Listen,

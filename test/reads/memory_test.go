@@ -3,6 +3,7 @@ package reads
 import (
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/netip"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/api"
 	"github.com/rivermark/sketchmon/internal/coordinator"
 	"github.com/rivermark/sketchmon/internal/coordinator/alert"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/testcluster"
 	"github.com/rivermark/sketchmon/internal/testkit"
 	"github.com/rivermark/sketchmon/internal/testkit/geotest"
@@ -106,6 +108,11 @@ func TestEveryReadAndRuleAtItsMaximaStaysWithinTheMemoryBudget(t *testing.T) {
 		f := &fleet{t: t, Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 1, EditConfig: func(config *coordinator.Config) {
 			config.Databases.ASNFile, config.Databases.CountryFile, config.CacheBytes = database, database, 16<<20
 		}})}
+		node := f.Shards[0][0]
+		node.Stop()
+		node.Memory = querybudget.NewMemory(math.MaxInt64)
+		node.Start()
+		time.Sleep(traffic.EpochDuration)
 		var customers []byte
 		for index := range wideCustomerCount {
 			customers = fmt.Appendf(customers, "100.64.%d.%d/32,c%d\n", index>>8, index&255, index)
@@ -117,6 +124,20 @@ func TestEveryReadAndRuleAtItsMaximaStaysWithinTheMemoryBudget(t *testing.T) {
 			f.startHost(fmt.Sprint("edge-", index), api.NewEdge{Region: fmt.Sprint("region-", index%2)}, func(epoch traffic.Epoch) []testcluster.Flow { return listWideFlows(index, epoch) })
 		}
 		time.Sleep(6 * time.Minute)
+
+		// The cap below cannot tell a lost reservation from the variation of the heap. Each of these reads has another one.
+		period := "&start=" + start.UTC().Format(time.RFC3339)
+		for target, pool := range map[string]*querybudget.Pool{
+			"top?dimension=src_prefix&prefix_length=12" + period:       node.Memory.Tables,
+			"top?dimension=src_prefix%2Bsrc_port&source=rows" + period: node.Memory.Tables,
+			"export?measure=packets" + period:                          node.Memory.Exports,
+			"export/percentiles?measure=packets" + period:              node.Memory.Exports,
+			"top?dimension=dst_port&limit=10000" + period:              node.Memory.Replies,
+		} {
+			if !f.waitsForPool(pool, target) {
+				t.Errorf("%s was answered while its pool had no free byte", target)
+			}
+		}
 
 		var peakBytes atomic.Uint64
 		debug.SetGCPercent(25)
@@ -161,4 +182,19 @@ func (f *fleet) readStatus(target string) int {
 	}
 	must(io.Copy(io.Discard, response.Body))
 	return response.StatusCode
+}
+
+// waitsForPool reports whether a read of target waits while pool has no free byte. The read must be answered afterwards.
+func (f *fleet) waitsForPool(pool *querybudget.Pool, target string) (hasWaited bool) {
+	release, statuses := must(pool.Reserve(f.t.Context(), pool.CapacityBytes())), make(chan int, 1)
+	go func() { statuses <- f.readStatus(target) }()
+	for len(statuses) == 0 && !hasWaited {
+		time.Sleep(10 * time.Millisecond)
+		hasWaited = pool.HasWaiter()
+	}
+	release()
+	if status := <-statuses; status != http.StatusOK {
+		f.t.Errorf("%.100s got status %d with free pools, expected 200", target, status)
+	}
+	return hasWaited
 }

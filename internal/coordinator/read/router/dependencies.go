@@ -16,6 +16,7 @@ import (
 	"github.com/rivermark/sketchmon/internal/coordinator/read/pulling"
 	"github.com/rivermark/sketchmon/internal/coordinator/replica"
 	"github.com/rivermark/sketchmon/internal/coordinator/storage/store"
+	"github.com/rivermark/sketchmon/internal/querybudget"
 	"github.com/rivermark/sketchmon/internal/stats/geo"
 	"github.com/rivermark/sketchmon/internal/traffic"
 	"github.com/rivermark/sketchmon/proto/peerpb"
@@ -45,6 +46,8 @@ type Dependencies struct {
 	Pulls            *pulling.Service
 	Databases        geo.Databases
 	ReadBackupStatus func() *backups.Status
+	// Memory may be nil, which selects a share of the machine's memory.
+	Memory *querybudget.Memory
 	// APIURL is the base URL of this coordinator's HTTP API.
 	APIURL     string
 	Registerer prometheus.Registerer

@@ -100,7 +100,10 @@ func New(dependencies Dependencies) *Router {
 		peerRanges:       make(queryLimit, maxPeerRangeCount),
 		peerEpochs:       newEpochLimit(),
 	}
-	r.Budget, r.Memory = r.newBudget(), querybudget.NewMemory(readMachineBytes()/int64(r.membership.CountMachineCoordinators()))
+	r.Budget, r.Memory = r.newBudget(), dependencies.Memory
+	if r.Memory == nil {
+		r.Memory = querybudget.NewMemory(readMachineBytes() / int64(r.membership.CountMachineCoordinators()))
+	}
 	r.rows = rowquery.NewReader(dependencies.Shard, dependencies.Store.HistoryDB)
 	r.registerMetrics(dependencies.Registerer)
 	return r
