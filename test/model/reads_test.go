@@ -368,10 +368,12 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	total := m.sumKey(r.selection, all, "")
 	estimatedTotal := total + m.sumKey(r.selection, ended, "")
 	// A host that is enrolled under an earlier one's name is expected from that one's end, and weighs as much as its first epoch.
+	reusedTotal := 0.0
 	for _, e := range all {
-		if e.epoch < e.host.firstEpoch && (r.direction == traffic.Ingress || e.host.CountsEgress) {
+		isReused := slices.ContainsFunc(m.hosts[:e.host.Index], func(earlier *host) bool { return earlier.Name == e.host.Name && earlier.lastEpoch < e.epoch })
+		if isReused && e.epoch < e.host.firstEpoch && (r.direction == traffic.Ingress || e.host.CountsEgress) {
 			e.flows = e.host.listFlows(e.host.firstEpoch, r.direction)
-			estimatedTotal += m.countKey(r.selection, e, "")
+			reusedTotal += m.countKey(r.selection, e, "")
 		}
 	}
 	// No coordinator can know the egress of a host that does not count it. The answer must say so, and takes
@@ -386,14 +388,15 @@ func (m *model) checkPercentiles(r *read, answer *report.Percentiles) error {
 	} else if m.isHealthy && slices.ContainsFunc(uncounted, isRequired) {
 		return fmt.Errorf("the covered share of %.4f lacks load_unknown, although a host does not count egress", answer.CoveredShare)
 	}
-	dueShare := min(float64(len(due))/float64(len(all)), m.sumKey(r.selection, due, "")/max(estimatedTotal, 1))
+	// The share may be half of the due one. That tolerance does not apply to reusedTotal.
+	minShare := min(float64(len(due))/float64(2*len(all)), m.sumKey(r.selection, due, "")/max(2*estimatedTotal+(1+maxShareError)*reusedTotal, 2))
 	// A host that has joined may have left, before the model is certain of it. Only a shard that lacks a removal still expects that host.
 	crashed := filter(ended, func(e edgeEpoch) bool { return e.host.Config.Join == nil && !e.host.isRemoved })
 	if maxShare := total / max(total+m.sumKey(r.selection, crashed, ""), 1); total > 0 && !answer.IsLoadUnknown && answer.CoveredShare > maxShare+maxShareError {
 		return fmt.Errorf("the covered share is %.4f, and the crashed hosts leave at most %.4f", answer.CoveredShare, maxShare)
 	}
-	if !m.mayBeUnconfirmed(r.selection, r.first-r.first%percentileStep, end) && (answer.Partial && len(due) == len(all) && optionalCount == 0 || answer.CoveredShare < dueShare/2 && optionalCount == 0 && !m.hasCorrectedEnd(end)) {
-		return fmt.Errorf("partial is %t with a covered share of %.4f, and a share of %.4f is due", answer.Partial, answer.CoveredShare, dueShare)
+	if !m.mayBeUnconfirmed(r.selection, r.first-r.first%percentileStep, end) && (answer.Partial && len(due) == len(all) && optionalCount == 0 || answer.CoveredShare < minShare && optionalCount == 0 && !m.hasCorrectedEnd(end)) {
+		return fmt.Errorf("partial is %t with a covered share of %.4f, expected at least %.4f", answer.Partial, answer.CoveredShare, minShare)
 	}
 	return nil
 }
