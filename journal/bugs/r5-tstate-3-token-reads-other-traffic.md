@@ -16,4 +16,6 @@
 
 **Cost.** 16 bytes in each scope in memory, and stored fields only in a table with a late map. A program that ignores `upper_unknown` sees only `partial`, as for a missing edge.
 
+Every row of a shard's reply has a scope, so rankings copy more. In five alternating runs of `BenchmarkTopAcrossShards` on an idle machine, the top 10 ports of 18 shards took a median of 786 µs (706 to 1,285) against 713 µs (656 to 728) at 069217c1, and allocated 3% more. When cached, they took 345 µs against 323. The slowest run waited for its host's processors. The figures include all changes since that release, and the 70 µs are far below a round trip between shards, so they stay.
+
 In three alternating runs against 069217c1, with all other changes since then, 18 of 20 benchmarks of queries had overlapping ranges. The top 10 ports across shards took 850 to 949 µs against 721 to 822, and 362 to 505 against 288 to 349 when cached.
