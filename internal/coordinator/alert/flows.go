@@ -96,7 +96,7 @@ func (e evaluator) updateFlowRates(ctx context.Context, alerts []Alert, answer *
 	if answer.Coverage.LacksShard() {
 		return
 	}
-	countsByEdge := map[edgeEpoch]queryResult{}
+	countsByEdge, hasFormerLoss := map[edgeEpoch]queryResult{}, e.newLossComparer(ctx, answer)
 	countEdge := func(edge string, epoch traffic.Epoch) (*query.Answer, error) {
 		result, isCached := countsByEdge[edgeEpoch{edge, epoch}]
 		if !isCached {
@@ -109,6 +109,10 @@ func (e evaluator) updateFlowRates(ctx context.Context, alerts []Alert, answer *
 		alert := &alerts[index]
 		flowRates, missingRates, isKnown := map[string]float64{}, map[string]float64{}, true
 		for _, gap := range gaps {
+			if gap.Reason == traffic.ReasonUnboundedLoss && gap.Reasons == "" && hasFormerLoss(gap.Edge, alert.FiredEpoch-traffic.Epoch(epochCount)) &&
+				hasFormerLoss(gap.Edge, answer.Epoch-traffic.Epoch(epochCount)+1) {
+				continue
+			}
 			// An earlier release has stored only MissingRates.
 			rate := cmp.Or(alert.FlowRates[gap.Edge], alert.MissingRates[gap.Edge])
 			if epoch, isDue := e.chooseFlowRateEpoch(ctx, alert, gap, answer, rate > 0); isDue && len(countsByEdge) > maxNewGapCount {
@@ -145,7 +149,11 @@ func (e evaluator) chooseFlowRateEpoch(ctx context.Context, alert *Alert, gap qu
 	epochCount := e.rule.countMeanEpochs(answer.MaxDelay())
 	switch coveredCount := epochCount - gap.EpochCount; {
 	case coveredCount <= 0: // An earlier mean has had a covered epoch, unless the evaluation has skipped that.
-		return alert.MissingRatesEpoch, !hasRate && alert.MissingRatesEpoch < answer.Epoch-1
+		if hasRate || alert.MissingRatesEpoch < answer.Epoch-1 || !gap.IsUnbounded() {
+			return alert.MissingRatesEpoch, !hasRate && alert.MissingRatesEpoch < answer.Epoch-1
+		}
+		change, _ := e.compareLosses(ctx, gap.Edge, answer.Epoch-1, answer.Epoch)
+		return answer.Epoch - 1, change == lossChanged
 	case hasRate && time.Duration(coveredCount)*traffic.EpochDuration < answer.MaxDelay():
 		// So few epochs can lack the export of a flow. They replace a rate only if recurring gaps would otherwise keep it for good.
 		return answer.Epoch, 2*coveredCount >= epochCount && e.source.isEdgeCovered(ctx, gap.Edge, answer.Epoch)
@@ -154,6 +162,6 @@ func (e evaluator) chooseFlowRateEpoch(ctx context.Context, alert *Alert, gap qu
 }
 
 func (q ruleQuerier) isEdgeCovered(ctx context.Context, edge string, epoch traffic.Epoch) bool {
-	answer, err := q.queryEdgeTotal(ctx, edge, epoch)
+	answer, err := q.queryEdgeTotal(ctx, edge, epoch, q.rule.Unit.Measure())
 	return err == nil && answer.Coverage.CoveredCount > 0
 }

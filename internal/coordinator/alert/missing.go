@@ -87,7 +87,7 @@ func (e evaluator) updateMissingRates(ctx context.Context, alerts []Alert, answe
 		e.updateFlowRates(ctx, alerts, answer)
 		return
 	}
-	isMissing := collectMissing(answer)
+	isMissing, hasFormerLoss := collectMissing(answer), e.newLossComparer(ctx, answer)
 	newGapsByEpoch := map[traffic.Epoch]*newGaps{}
 	for index := range alerts {
 		alert := &alerts[index]
@@ -136,7 +136,7 @@ func (e evaluator) updateMissingRates(ctx context.Context, alerts []Alert, answe
 		}
 		// The mean of an epoch with a rise understates a flood that began in it, so the rates of the window outlast that epoch.
 		maps.DeleteFunc(rates, func(edge string, rate float64) bool {
-			return !isMissing[edge] && answer.Epoch > alert.RiseEpoch || rate <= 0
+			return rate <= 0 || answer.Epoch > alert.RiseEpoch && (!isMissing[edge] || hasFormerLoss(edge, alert.FiredEpoch-1, alert.RiseEpoch-riseMarginEpochCount))
 		})
 		if len(rates) > max(len(alert.MissingRates), maxMissingRateCount/len(e.state.Alerts)) {
 			continue
@@ -216,7 +216,7 @@ func (e evaluator) readNewGaps(ctx context.Context, alerts []Alert, baseEpoch tr
 	}
 	gaps.mayImproveCuts = gaps.mayImproveCuts && answer.Epoch-baseEpoch < maxRepeatEpochCount
 	for edge, edgeCounts := range counts {
-		if edgeCounts == nil || edgeCounts.IsPulled && edgeCounts.Coverage.CoveredCount == 0 {
+		if edgeCounts == nil || edgeCounts.IsPulled && edgeCounts.Coverage.CoveredEdgeEpochCount == 0 {
 			gaps.unreadEdges, gaps.isBaseDeleted = append(gaps.unreadEdges, edge), gaps.isBaseDeleted || edgeCounts == nil
 			delete(counts, edge)
 		}
@@ -284,7 +284,7 @@ func (a Alert) checkMissingRates() error {
 	return nil
 }
 
-// countNewGaps returns, for each edge that is missing from answer and was covered in
+// countNewGaps returns, for each edge that is missing from answer and may lack what it counted in
 // baseEpoch, its own answer in baseEpoch for the keys of alerts. It returns nil for every
 // missing edge whose shard has deleted baseEpoch, or may have lost its summary of it.
 func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch traffic.Epoch, answer *query.Answer) (map[string]*query.Answer, error) {
@@ -315,7 +315,13 @@ func (e evaluator) countNewGaps(ctx context.Context, alerts []Alert, baseEpoch t
 		if (isDeleted(gap) || isErased && gap.Reason == traffic.ReasonNoSummary) && isNewGap[gap.Edge] {
 			byEdge[gap.Edge] = nil
 		}
-		if !slices.Contains(unreachableReasons, gap.Reason) {
+		isNew := slices.Contains(unreachableReasons, gap.Reason)
+		if gap.IsUnbounded() && isNewGap[gap.Edge] {
+			if isNew, err = e.mayHaveLostKey(ctx, alerts, gap.Edge, baseEpoch, answer); err != nil {
+				return nil, err
+			}
+		}
+		if !isNew {
 			delete(isNewGap, gap.Edge)
 		}
 	}

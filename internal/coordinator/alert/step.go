@@ -60,6 +60,8 @@ type source interface {
 	readScopeTotal(ctx context.Context, epoch traffic.Epoch) float64
 	// readEdgeLoad returns the total count of edge in epoch or, if it has no summary of that, its last one. It returns infinity if that is unknown.
 	readEdgeLoad(ctx context.Context, edge string, epoch traffic.Epoch) float64
+	// queryEdgeTotal returns an answer with the coverage and the total of edge, in measure.
+	queryEdgeTotal(ctx context.Context, edge string, epoch traffic.Epoch, measure traffic.Measure) (*query.Answer, error)
 	// isEdgeCovered reports whether edge is covered in epoch itself, which a mean of flows does not show.
 	isEdgeCovered(ctx context.Context, edge string, epoch traffic.Epoch) bool
 	// readEvidence returns the stored evidence of alerts, by ID.

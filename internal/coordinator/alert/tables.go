@@ -179,10 +179,9 @@ func readsCustomers(request query.Request) bool {
 	return request.Dimension.HasCustomer() || request.Filters[traffic.Customer] != ""
 }
 
-// queryEdgeTotal returns an answer with the coverage and the total of edge, in the rule's measure.
-func (q ruleQuerier) queryEdgeTotal(ctx context.Context, edge string, epoch traffic.Epoch) (*query.Answer, error) {
+func (q ruleQuerier) queryEdgeTotal(ctx context.Context, edge string, epoch traffic.Epoch, measure traffic.Measure) (*query.Answer, error) {
 	request := newCoverageRequest(query.Request{Epoch: &epoch, Layer: q.rule.Layer, Direction: q.rule.Direction, Edge: edge}, q.manager.Cluster.ReadCatalog().Schema(epoch).SketchSchema())
-	request.Measure = q.rule.Unit.Measure()
+	request.Measure = measure
 	return q.pushed.Query(ctx, request)
 }
 
@@ -197,7 +196,7 @@ func (q ruleQuerier) readScopeTotal(ctx context.Context, epoch traffic.Epoch) fl
 }
 
 func (q ruleQuerier) readEdgeLoad(ctx context.Context, edge string, epoch traffic.Epoch) float64 {
-	answer, err := q.queryEdgeTotal(ctx, edge, epoch)
+	answer, err := q.queryEdgeTotal(ctx, edge, epoch, q.rule.Unit.Measure())
 	// The load of an edge with any other gap can be from a part of an epoch.
 	if err != nil || answer.Coverage.IsLoadUnknown || answer.Coverage.HasConflict() ||
 		slices.ContainsFunc(answer.Coverage.Missing, func(gap query.Gap) bool { return gap.Reason != traffic.ReasonNoSummary }) {
@@ -207,7 +206,7 @@ func (q ruleQuerier) readEdgeLoad(ctx context.Context, edge string, epoch traffi
 }
 
 func (q ruleQuerier) readEdgeLimit(ctx context.Context, edge string, epoch traffic.Epoch) (float64, error) {
-	answer, err := q.queryEdgeTotal(ctx, edge, epoch)
+	answer, err := q.queryEdgeTotal(ctx, edge, epoch, q.rule.Unit.Measure())
 	if err != nil {
 		return 0, err
 	}

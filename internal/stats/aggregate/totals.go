@@ -264,8 +264,11 @@ func GroupTotals(view *View, roster *Roster, scope Scope, groups []string, isRan
 			tally.CoveredVolume[coverage.PacketsIndex] += packets
 			tally.CoveredVolume[coverage.BytesIndex] += bytes
 			unreportedPackets := float64(degraded[edge.ID].UnreportedPackets)
+			if gap := degraded[edge.ID]; gap.IsUnbounded() { // Its estimate of the loss is in no scope.
+				unreportedPackets += max(float64(gap.LostPackets)-totals.scopes.Packets.Loss.Value, 0)
+			}
 			tally.LostVolume[coverage.PacketsIndex] += totals.scopes.Packets.Loss.Value + unreportedPackets
-			tally.LostVolume[coverage.BytesIndex] += totals.scopes.Bytes.Loss.Value + unreportedPackets*bytes/max(packets, 1)
+			tally.LostVolume[coverage.BytesIndex] += totals.scopes.Bytes.Loss.Value + unreportedPackets*max(bytes/max(packets, 1), 1)
 			// The mean of an edge's counted epochs stands for its others.
 			missingCount := tally.Missing[edge.ID].EpochCount - earlierMissingCount
 			if countedCount := epochCount - missingCount; countedCount > 0 && (missingCount > 0 || position > 0) {

@@ -31,6 +31,8 @@ type Coverage struct {
 	// IsShardLoadUnknown is set if nothing is known of a whole shard's load. EstimatedTrafficShare
 	// then takes its edges to be as busy as the others.
 	IsShardLoadUnknown bool `json:"shard_load_unknown,omitempty"`
+	// HasUnboundedLoss is set if an edge is missing with traffic.ReasonUnboundedLoss, also if Options.OmitMissing is set.
+	HasUnboundedLoss bool `json:"-"`
 	// Missing is nil if Options.OmitMissing is set.
 	Missing  []Gap `json:"missing,omitzero"`
 	Degraded []Gap `json:"degraded"`
@@ -65,9 +67,9 @@ func (c *Coverage) HasConflict() bool {
 }
 
 // HasLossOutsideBounds reports whether a counted edge may lack traffic that only the share allows for: that of a second host
-// which has stated no counts, or of late evidence.
+// which has stated no counts, of late evidence, or of a silent exporter.
 func (c *Coverage) HasLossOutsideBounds() bool {
-	return slices.ContainsFunc(c.Degraded, func(gap Gap) bool {
+	return c.HasUnboundedLoss || slices.ContainsFunc(c.Degraded, func(gap Gap) bool {
 		return gap.HasReason(traffic.ReasonIdentityConflict) || gap.HasReason(traffic.ReasonLateEvidence)
 	})
 }
@@ -112,7 +114,9 @@ func Decide(facts Facts, options Options) (Coverage, error) {
 		if shard.Counted == nil {
 			shard.Counted = shard.countAbsent(options, facts.First == facts.Last)
 		}
-		shard.Counted = shard.Counted.listUnboundedAsMissing(shard.Expected)
+		if slices.ContainsFunc(shard.Counted.Degraded, Gap.IsUnbounded) {
+			c.HasUnboundedLoss, shard.Counted = true, shard.Counted.listUnboundedAsMissing(shard.Expected)
+		}
 		shards, ids = append(shards, shard), append(ids, shardIDs{shard.Expected.IDs, shard.Counted.Covered, shard.Counted.MissingCount > 0})
 		edgeCount += len(shard.Expected.Edges)
 	}

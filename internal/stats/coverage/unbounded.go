@@ -14,9 +14,6 @@ func (g Gap) IsUnbounded() bool { return g.HasReason(traffic.ReasonUnboundedLoss
 
 // listUnboundedAsMissing returns c with the epochs of an unbounded loss in Missing. Their edge-epochs stay counted. It does not modify c.
 func (c *Counted) listUnboundedAsMissing(expected Expected) *Counted {
-	if !slices.ContainsFunc(c.Degraded, Gap.IsUnbounded) {
-		return c
-	}
 	result, moved := *c, map[string]Gap{}
 	result.Covered, result.Missing, result.Degraded = c.Covered.Clone(), slices.Clone(c.Missing), nil
 	for _, gap := range c.Degraded {
