@@ -33,11 +33,12 @@ const riseMarginEpochCount = 3
 // compareLosses returns lossUnchanged if edge lacks the same exporters in both epochs, as far as its estimates of their traffic show.
 func (e evaluator) compareLosses(ctx context.Context, edge string, earlierEpoch, epoch traffic.Epoch) (lossChange, error) {
 	earlier, err := e.source.queryEdgeTotal(ctx, edge, earlierEpoch, traffic.Packets)
-	if err != nil {
+	switch {
+	case err != nil:
 		return lossChanged, err
-	} else if slices.ContainsFunc(earlier.Coverage.Missing, isDeleted) {
+	case slices.ContainsFunc(earlier.Coverage.Missing, isDeleted):
 		return lossChanged, query.ErrNotFound
-	} else if !earlier.Coverage.HasUnboundedLoss {
+	case !earlier.Coverage.HasUnboundedLoss:
 		return noEarlierLoss, nil
 	}
 	later, err := e.source.queryEdgeTotal(ctx, edge, epoch, traffic.Packets)
