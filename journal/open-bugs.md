@@ -26,8 +26,9 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | D15, the rest | An edge that is not its container's first process can forget its failed first starts without `--runtime-directory`, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | [A first process now waits for a record](bugs/r5-D15-container-forgets-failed-start.md). |
 | limits-9, the rest | An interface can count under the name of an earlier one with the same hash. | `TestKnownBugInterfaceTakesTheNameOfAnEarlierRunsWithItsHash` | [Fixed once one run has seen both](bugs/r5-limits-9-interfaces-with-one-hash.md). |
 | J1, the rest | A damaged data directory that has never reached its cluster can deliver its counts to another. | `TestKnownBugDirectoryWithoutOwnerThatWasNeverAnsweredTakesAnyCredential` | [Fixed while either file or a receipt remains](bugs/r5-core-9-spool-without-an-owner.md). |
-| K58, the rest | `restore` accepts the backup of version 0.3 of another cluster that had the same addresses. | `TestRestoreOfABackupThatNamesNoClusterNeedsTheRetentionAndAKnownAddress` | [It now compares the addresses](bugs/r5-D51-K58-earlier-clients-and-backups.md). The file has nothing else that a stopped coordinator knows. |
-| K53, the rest | If most clocks of a shard were ahead, changes wait for its future epochs, whose counts are unmarked if their edge is then down. | Scenario `limit-future-summary-postpones-a-removal` shows the wait. None shows the counts. | [A running edge now marks them](bugs/r5-K53-repeated-epochs.md). Withdrawing them could delete acknowledged data. |
+| K58, the rest | `restore` accepts the backup of version 0.3 of another cluster that had the same addresses. | `TestKnownBugRestoreAcceptsAnUnnamedBackupOfAnotherClusterAtTheSameAddresses` | [It now compares the addresses](bugs/r5-D51-K58-earlier-clients-and-backups.md). The file has nothing else that a stopped coordinator knows. |
+| K53, the rest | If most clocks of a shard were ahead, changes wait for its future epochs, whose counts are unmarked if their edge is then down. | Scenario `limit-future-summary-postpones-a-removal` shows the wait, and `TestKnownBugFutureSummaryOfAStoppedEdgeCountsUnmarked` the counts. | [A running edge now marks them](bugs/r5-K53-repeated-epochs.md). Withdrawing them could delete acknowledged data. |
+| vrestore-4 | After a restore, a filter by label can omit an edge that has been cut off since before it. | `TestKnownBugLabelFilterOmitsACutOffEdgeWhoseLabelARestoreHasLost` | [Marking those epochs kept alerts from resolving](bugs/r5-vrestore-4-lost-label-of-a-missing-edge.md). |
 
 ## Wrong or missed alerts
 
