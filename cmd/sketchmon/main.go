@@ -82,9 +82,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := executeCommand(ctx, newRootCommand(), os.Args[1:])
 	stop()
-	logOutput.Flush()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "sketchmon:", err)
+		fmt.Fprintln(logOutput, "sketchmon:", err)
 	}
+	logOutput.Flush()
 	os.Exit(selectExitCode(err))
 }

@@ -27,7 +27,7 @@ const (
 	// syncInterval is the least time between two copies, which bounds the delay of a change such as a revocation.
 	syncInterval = 250 * time.Millisecond
 	syncTimeout  = time.Minute
-	// syncPageBytes is the size at which a page of changes is closed.
+	// syncPageBytes limits a page of several changes.
 	syncPageBytes = 1 << 20
 	// refreshTimeout is how long a read waits for newer changes before it uses this shard's copy.
 	refreshTimeout = time.Second

@@ -307,13 +307,15 @@ func scanChanges(db *pebble.DB, version uint64, visit func(change catalog.Change
 	})
 }
 
-// ReadChanges returns the changes that follow version, until their encoded size passes
-// byteLimit. The first is a snapshot if compaction has replaced the next change.
+// ReadChanges returns the changes that follow version and fit byteLimit, or only the first if that
+// exceeds it. The first is a snapshot if compaction has replaced the next change.
 func (s *Store) ReadChanges(version uint64, byteLimit int) ([]catalog.Change, error) {
 	var changes []catalog.Change
 	err := scanChanges(s.db.Load(), version, func(change catalog.Change, byteCount int) error {
-		changes = append(changes, change)
-		if byteLimit -= byteCount; byteLimit <= 0 {
+		if byteLimit -= byteCount; byteLimit >= 0 || changes == nil {
+			changes = append(changes, change)
+		}
+		if byteLimit <= 0 {
 			return errStopScan
 		}
 		return nil

@@ -165,3 +165,20 @@ func TestLargeSnapshotIsReadInChunks(t *testing.T) {
 		}
 	}
 }
+
+// Only the first change of a page can be fetched in chunks.
+func TestPageEndsBeforeALargeChange(t *testing.T) {
+	const pageBytes = 1 << 10
+	s := newVersionedStore(t, 0, catalog.FifthFeatureVersion)
+	version := s.State().Catalog.Version()
+	for _, change := range []catalog.Change{{}, {}, {AlertRules: buildRules(1, pageBytes)}, {}} {
+		s.change(change)
+	}
+	for _, expectedCount := range []int{2, 1, 1, 0} {
+		changes, err := s.ReadChanges(version, pageBytes)
+		if len(changes) != expectedCount || err != nil {
+			t.Fatalf("the page after version %d has %d changes and the error %v, expected %d changes", version, len(changes), err, expectedCount)
+		}
+		version += uint64(expectedCount)
+	}
+}
