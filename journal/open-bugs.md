@@ -51,7 +51,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | K52, the rest | The copy to a returning coordinator starts again whenever either end restarts. | `TestKnownBugTransferStartsAgainAfterItsReceiverRestarts` | [It now outlasts elections](bugs/r5-limits-11-transfer-outlasts-elections.md). Keeping the staged ranges was not built. |
 | K55, limits-15 | A recovered coordinator that restarts before the others have joined waits for them. | Scenario `limit-restarted-copy-waits-for-its-members` | The proposed fix was rejected: a rolled-back disk would lead alone. |
 | K51, the rest | A slow leader that uses a whole core keeps the lead, unless another member has twice its cores. | `TestSaturatedLeaderHandsOverOnlyToAMemberWithMoreCores` | [Quotas and small machines now hand over](bugs/r5-K51-saturated-leader.md). A leader cannot tell another process's load from that of other shards in a flood. |
-| J31, D50, the rest | Very slow links between coordinators prevent large changes of rules or labels, another shard's copy of a customer map, or an election. | `TestLimitRoundTripOfEightSecondsPreventsALastingLeader` shows the election. None shows the others. | [An upload now sends fragments](bugs/r5-limits-16-J31-map-on-slow-links.md). [Longer election timeouts](bugs/K39-elections-on-slow-links.md) failed. |
+| J31, D50, the rest | Very slow links between coordinators prevent large changes of rules or labels, or an election. | `TestLimitRoundTripOfEightSecondsPreventsALastingLeader` shows the election. `TestKnownBugLargeChangeOfLabelsFailsOverSlowLinks` shows the change. | [An upload now sends fragments](bugs/r5-limits-16-J31-map-on-slow-links.md). [Longer election timeouts](bugs/K39-elections-on-slow-links.md) failed. |
 |  | History stops if about 500,000 edges are missing on one shard within a day. | `TestKnownBugGapsOfAMillionEdgesExceedACommand` | [Their names are now left out](bugs/r5-limits-4-history-commands.md), which raised the limit from 180,000. |
 
 ## Security
