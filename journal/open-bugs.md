@@ -39,6 +39,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | D45 | A `window` rule can miss a short burst that is spread over edges, and pulses can satisfy its `for`. | `TestKnownBugSpreadBurstFiresNothing`; `TestKnownBugBurstThatNeedsTheTrafficOfOtherEdgesFiresNothing`; `TestKnownBugPulsesSatisfyForIfNoWindowProvesTheirGaps` | [Constant reports](bugs/K35-pulses-satisfy-for.md) found the bursts, and displaced other alerts. |
 | D46, the rest | A flood whose counts arrive over 30 minutes late can give an error in place of an alert. | `TestKnownBugFloodThatNoMinuteProvesFiresNothingAfterHalfAnHour` | [Sample rows now serve until then](bugs/r5-D46-late-flood-beyond-a-pull.md). Later ones were rejected by calculation. |
 | K29, the rest | In a fleet that always lacks edges, a key whose few edges were down for days has a baseline of 0, and fires on its return. | `TestKnownBugLongOutageWithinTheUsualGapsGivesABaselineOfZero` | [Larger outages are fixed](bugs/r5-alerts-11-baseline-coverage.md). History does not know a key's edges. |
+| vroutes-2, the rest | A Flowspec route can drop a service that a loss on its edge has hidden for over two days, or from the start. | `TestKnownBugEdgeWithoutALosslessEpochHidesAService` | [Earlier rows stand in](bugs/r5-vroutes-1-2-verification-on-other-times-and-losses.md) if there are any. |
 | D48, J29 | A signature can call a flood of full-size TCP segments ordinary, and a filter rule can miss part of a flood. | `TestLimitFloodOfFullSegmentsOnAWrappedRangeHasNoRule`, `TestLimitRuleThatNeedsALengthMissesMergedSegments` and their neighbors | [A second draw for each alert](bugs/testfilters-1-2-3-port-test.md) was rejected. |
 
 ## Hangs
