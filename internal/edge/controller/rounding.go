@@ -105,7 +105,7 @@ func (r *Rounding) Seal(edge traffic.EdgeID, instanceID uint64, measurement sket
 	isFlood := keys.IsFlood(r.usual.KeyCounts) && (r.usual.Bytes > 0 || r.Share.Mode != bytebudget.ModeFixed)
 	// A median can jump. The planner has divided a fixed budget by the usual bytes that it knows.
 	planned := r.usual
-	if r.Share.Mode == bytebudget.ModeFixed && r.statedBytes > 0 {
+	if r.Share.Mode == bytebudget.ModeFixed {
 		planned.Bytes = min(planned.Bytes, r.statedBytes)
 	}
 	options.Budget = summary.Budget{IsSet: true, UsualBytes: int(r.usual.Bytes), LimitBytes: r.Share.ComputeLimit(planned, keys), IsFlood: isFlood}

@@ -150,3 +150,22 @@ func TestFixedUplinkBudgetHoldsWhenTheUsualSizeRises(t *testing.T) {
 		t.Errorf("the usual size is %d, expected at least %d", stated.UsualBytes, 2*budgetBytes)
 	}
 }
+
+// The edge's first summary states no usual size, and its next one that of the flood.
+func TestEdgeThatStartsInAFloodKeepsAFixedUplinkBudget(t *testing.T) {
+	const budgetBytes = 8000
+	c := New()
+	others := bytebudget.Usage{UsualBytes: 2000, KnownCount: 1, EdgeCount: 2}
+	share := bytebudget.DivideFixed(others, budgetBytes)
+	applyShare(t, c, 1, false, share)
+	sealPrefixes(t, c, firstEpoch, 50_000)
+	if second := sealPrefixes(t, c, firstEpoch+1, 50_000); second.UsualBytes < budgetBytes || second.LimitBytes != int(share.EqualBytes) {
+		t.Errorf("the second epoch has %+v, expected a usual size above %d and the limit %.0f", second, budgetBytes, share.EqualBytes)
+	}
+	restarted := New()
+	testkit.RequireNoError(t, restarted.RestoreState(c.ExportState()))
+	applyShare(t, restarted, 1, false, share)
+	if actual, expected := sealPrefixes(t, restarted, firstEpoch+2, 50_000), sealPrefixes(t, c, firstEpoch+2, 50_000); actual.LimitBytes != expected.LimitBytes {
+		t.Errorf("after a restart the budget is %+v, expected %+v", actual, expected)
+	}
+}

@@ -55,6 +55,7 @@ func (c *Controller) RestoreState(state State) error {
 	c.share = plan.Uplink
 	c.exporterRate = max(c.exporterRate, state.ExporterRate)
 	c.ObserveProfile(state.Usual)
+	c.statedBytes = c.profiles.Usual().Bytes
 	c.peak.Restore(state.Peak)
 	c.unplannedPeak.Restore(state.UnplannedPeak)
 	return nil
