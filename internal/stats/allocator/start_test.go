@@ -324,3 +324,11 @@ func TestJoinsUnderSuccessiveLeadersKeepTheBudget(t *testing.T) {
 		t.Errorf("%.0f samples/s, expected at most %d", sampleRate, budget)
 	}
 }
+
+// Each host gets half of what the earlier ones have left, and is planned at the default peak.
+func TestKnownBugSuccessiveSmallJoinsGetFewSamplesUnderAnAmpleFixedBudget(t *testing.T) {
+	f := newTestFleet(t, newBudgetContract(1e6, 3), appendEdge(appendEdge(nil, "ams", 2000), "ams", 2000), 1).runEpochs(6)
+	if weights := f.startHosts([]string{"ams"}, 10, 1); slices.Max(weights) <= 4*f.edges[0].Weight {
+		t.Error("the hosts sample as the other edges do, so the bug is gone: make this a regular test, and remove its known issue")
+	}
+}
