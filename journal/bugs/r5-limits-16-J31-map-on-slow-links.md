@@ -17,6 +17,6 @@
 
 **Cost.** By calculation, a large upload has about seven more commits, and writes its first MiB twice.
 
-**Other shards.** They fetch a chunk in one call, and repeat it at further members after 5 s. That call had a minute, and now has five (`TestShardCopiesAMapOverASlowLink`).
+**Other shards.** They fetch a chunk in one call, and repeat it at further members after 5 s. That call had a minute, and now has five (`TestShardCopiesAMapOverASlowLink`). In one run of real processes, with three members for each shard, one shared link of 20 kB/s and an early change of leader, a map of 1.2 MB was not copied within 300 s, though the link carried 6 MB. The repeated calls probably share the link, and the run did not show whether the copy ends later.
 
 **What is left.** A change of rules or labels is still one command on shard 0 (`TestKnownBugLargeChangeOfLabelsFailsOverSlowLinks`). Staging it was not tried.
