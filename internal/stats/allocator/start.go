@@ -81,9 +81,9 @@ func (p *Planner) grantStartWeights() (needsSolution bool) {
 	// An assumed load must not cost a target under it, except while the budget itself rests on one.
 	prefersTargets := p.config.Contract.Budgets.FollowsLoad() && !isCold
 	needsSolution = !prefersTargets && edgeWork < s.limits.StartAllowance
-	// No other edge bounds a host's load, so the budget must hold at its stated peak. The whole of an idle fleet may be starting.
-	assumedLoad := math.Inf(1)
-	if isCold || s.limits.MaxEdgeLoad == 0 {
+	// The fleet's busiest edge shows what to expect. The whole of an idle fleet may be starting.
+	assumedLoad, isIdle := s.limits.MaxEdgeLoad, isCold || s.limits.MaxEdgeLoad == 0
+	if isIdle {
 		assumedLoad = p.computeAssumedRate() * epochSeconds
 	}
 	for i, region := range p.regions {
@@ -92,7 +92,11 @@ func (p *Planner) grantStartWeights() (needsSolution bool) {
 			if !edge.needsStartWeight {
 				continue
 			}
-			load := min(assumedLoad, edge.findStatedPeak()*epochSeconds)
+			// The default peak says nothing about a host, and would leave a small one almost no samples.
+			load := edge.findStatedPeak() * epochSeconds
+			if isIdle || edge.findStatedPeak() == traffic.DefaultPeakPacketRate {
+				load = min(load, assumedLoad)
+			}
 			// If nothing is left, the edge samples as one without a plan does, within an equal share of the budget.
 			edge.startWeight = max(load/max(edgeWork, min(load/builtInWeight, equalShare)), 1)
 			if prefersTargets {

@@ -14,7 +14,7 @@ import (
 )
 
 // startHosts gives the planners the last epoch's summaries, and declares the starts of batchCount batches of batchSize
-// hosts, one batch in each step of the planners. It returns the weights of the hosts' first plans.
+// hosts, one batch in each step of the planners. They state the first edge's peak. It returns the weights of the hosts' first plans.
 func (f *testFleet) startHosts(regions []string, batchCount, batchSize int) (weights []float64) {
 	for _, observation := range f.observations {
 		f.findPlanner(f.edges[observation.Edge-1]).ObserveSummary(observation)
@@ -27,7 +27,8 @@ func (f *testFleet) startHosts(regions []string, batchCount, batchSize int) (wei
 	for range batchCount {
 		for index := range batchSize {
 			f.edges = appendEdge(f.edges, regions[index%len(regions)], 0)
-			f.edges[len(f.edges)-1].controller = controller.New()
+			host := f.edges[len(f.edges)-1]
+			host.controller, host.PeakPacketRate = controller.New(), f.edges[0].PeakPacketRate
 		}
 		for shard, planner := range f.planners {
 			planner.Configure(f.buildConfig(shard))
@@ -167,7 +168,7 @@ func TestSmallJoinsKeepTheTargetsUnderTheDefaultBudget(t *testing.T) {
 	}
 }
 
-// A fixed budget must hold if each host gets its stated peak.
+// A fixed budget must hold if each host gets the load of the busiest edge.
 func TestLimitSmallJoinsMissTheTargetsUnderAFixedBudget(t *testing.T) {
 	if _, multiple := runSmallJoins(t, newBudgetContract(2e6, 3), 6, 3); multiple > 1.003 {
 		t.Logf("expected failure: the fleet's error is %.2f times its target", multiple)
@@ -253,16 +254,38 @@ func TestHostsThatStopBeforeTheirFirstSummaryReleaseTheBudget(t *testing.T) {
 	}
 }
 
+// computeLargeJoinShare returns the share of a fixed budget that eight hosts with 500,000 packets/s take beside a quiet edge.
+// Another region has an edge with otherRate.
+func computeLargeJoinShare(t *testing.T, statedPeak, otherRate float64) (share float64) {
+	const budget, packetRate = 50_000, 500_000
+	edges := appendEdge(appendEdge(nil, "ams", 100), "fra", otherRate)
+	edges[0].PeakPacketRate = statedPeak
+	for _, weight := range newTestFleet(t, newBudgetContract(budget, 3), edges, 1).runEpochs(6).startHosts([]string{"ams"}, 1, 8) {
+		share += packetRate / weight / budget
+	}
+	return share
+}
+
 // The region's busiest edge does not show the hosts' load.
 func TestLargeJoinsInAQuietRegionKeepAFixedBudget(t *testing.T) {
-	const budget, packetRate = 50_000, 500_000
-	f := newTestFleet(t, newBudgetContract(budget, 3), appendEdge(nil, "ams", 100), 1).runEpochs(6)
-	sampleRate := 0.0
-	for _, weight := range f.startHosts([]string{"ams"}, 1, 8) {
-		sampleRate += packetRate / weight
+	for _, test := range []struct{ statedPeak, otherRate float64 }{{1e6, 100}, {0, 500_000}} {
+		if share := computeLargeJoinShare(t, test.statedPeak, test.otherRate); share > 1 {
+			t.Errorf("%+v: the hosts take %.1f times the budget", test, share)
+		}
 	}
-	if sampleRate > budget {
-		t.Errorf("the hosts take %.1f times the budget", sampleRate/budget)
+}
+
+func TestKnownBugJoinsAboveEveryEdgeWithoutAStatedPeakPassAFixedBudget(t *testing.T) {
+	if computeLargeJoinShare(t, 0, 100) <= 1 {
+		t.Error("the hosts keep the budget, so the bug is gone: make this a regular test, and remove its known issue")
+	}
+}
+
+// Each host gets half of what the earlier ones have left, so the default peak would exhaust even an ample budget.
+func TestJoinsBesideSimilarEdgesKeepTheirRatesUnderAnAmpleFixedBudget(t *testing.T) {
+	f := newTestFleet(t, newBudgetContract(1e6, 3), appendEdge(appendEdge(nil, "ams", 2000), "ams", 2000), 1).runEpochs(6)
+	if weights := f.startHosts([]string{"ams"}, 10, 1); slices.Max(weights) > 4*f.edges[0].Weight {
+		t.Errorf("the hosts have the weights %.0f, expected at most 4 times %.1f", weights, f.edges[0].Weight)
 	}
 }
 
@@ -322,13 +345,5 @@ func TestJoinsUnderSuccessiveLeadersKeepTheBudget(t *testing.T) {
 	}
 	if sampleRate > budget {
 		t.Errorf("%.0f samples/s, expected at most %d", sampleRate, budget)
-	}
-}
-
-// Each host gets half of what the earlier ones have left, and is planned at the default peak.
-func TestKnownBugSuccessiveSmallJoinsGetFewSamplesUnderAnAmpleFixedBudget(t *testing.T) {
-	f := newTestFleet(t, newBudgetContract(1e6, 3), appendEdge(appendEdge(nil, "ams", 2000), "ams", 2000), 1).runEpochs(6)
-	if weights := f.startHosts([]string{"ams"}, 10, 1); slices.Max(weights) <= 4*f.edges[0].Weight {
-		t.Error("the hosts sample as the other edges do, so the bug is gone: make this a regular test, and remove its known issue")
 	}
 }
