@@ -1077,6 +1077,7 @@ type Recoveries struct {
 	Activations     []*ShardActivation     `protobuf:"bytes,2,rep,name=activations,proto3" json:"activations,omitempty"`
 	BlindSpans      []*BlindSpan           `protobuf:"bytes,3,rep,name=blind_spans,json=blindSpans,proto3" json:"blind_spans,omitempty"`
 	RepetitionEpoch int64                  `protobuf:"varint,4,opt,name=repetition_epoch,json=repetitionEpoch,proto3" json:"repetition_epoch,omitempty"`
+	ReceiptEpochs   map[string]int64       `protobuf:"bytes,5,rep,name=receipt_epochs,json=receiptEpochs,proto3" json:"receipt_epochs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1137,6 +1138,13 @@ func (x *Recoveries) GetRepetitionEpoch() int64 {
 		return x.RepetitionEpoch
 	}
 	return 0
+}
+
+func (x *Recoveries) GetReceiptEpochs() map[string]int64 {
+	if x != nil {
+		return x.ReceiptEpochs
+	}
+	return nil
 }
 
 type Branch struct {
@@ -4505,7 +4513,7 @@ type Amendment_Span struct {
 
 func (x *Amendment_Span) Reset() {
 	*x = Amendment_Span{}
-	mi := &file_peerpb_peer_proto_msgTypes[73]
+	mi := &file_peerpb_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4525,7 @@ func (x *Amendment_Span) String() string {
 func (*Amendment_Span) ProtoMessage() {}
 
 func (x *Amendment_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_peerpb_peer_proto_msgTypes[73]
+	mi := &file_peerpb_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,14 +4693,18 @@ const file_peerpb_peer_proto_rawDesc = "" +
 	"\vShardMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
-	"\x0eingest_address\x18\x03 \x01(\tR\ringestAddress\"\xf3\x01\n" +
+	"\x0eingest_address\x18\x03 \x01(\tR\ringestAddress\"\x8e\x03\n" +
 	"\n" +
 	"Recoveries\x125\n" +
 	"\bbranches\x18\x01 \x03(\v2\x19.sketchmon.peer.v2.BranchR\bbranches\x12D\n" +
 	"\vactivations\x18\x02 \x03(\v2\".sketchmon.peer.v2.ShardActivationR\vactivations\x12=\n" +
 	"\vblind_spans\x18\x03 \x03(\v2\x1c.sketchmon.peer.v2.BlindSpanR\n" +
 	"blindSpans\x12)\n" +
-	"\x10repetition_epoch\x18\x04 \x01(\x03R\x0frepetitionEpoch\"E\n" +
+	"\x10repetition_epoch\x18\x04 \x01(\x03R\x0frepetitionEpoch\x12W\n" +
+	"\x0ereceipt_epochs\x18\x05 \x03(\v20.sketchmon.peer.v2.Recoveries.ReceiptEpochsEntryR\rreceiptEpochs\x1a@\n" +
+	"\x12ReceiptEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"E\n" +
 	"\x06Branch\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb0\x01\n" +
@@ -5046,7 +5058,7 @@ func file_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_peerpb_peer_proto_rawDescData
 }
 
-var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_peerpb_peer_proto_goTypes = []any{
 	(*Failure)(nil),                    // 0: sketchmon.peer.v2.Failure
 	(*JSON)(nil),                       // 1: sketchmon.peer.v2.JSON
@@ -5118,31 +5130,32 @@ var file_peerpb_peer_proto_goTypes = []any{
 	(*AuditEntries)(nil),               // 67: sketchmon.peer.v2.AuditEntries
 	(*Amendment)(nil),                  // 68: sketchmon.peer.v2.Amendment
 	nil,                                // 69: sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
-	nil,                                // 70: sketchmon.peer.v2.LabelSet.LabelsEntry
-	nil,                                // 71: sketchmon.peer.v2.Blob.PartsEntry
-	nil,                                // 72: sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry
-	(*Amendment_Span)(nil),             // 73: sketchmon.peer.v2.Amendment.Span
-	(*historypb.Usage)(nil),            // 74: sketchmon.history.v1.Usage
-	(*planpb.Statistics)(nil),          // 75: sketchmon.plan.v1.Statistics
-	(*querypb.ShardRequest)(nil),       // 76: sketchmon.query.v1.ShardRequest
-	(*querypb.PullRequest)(nil),        // 77: sketchmon.query.v1.PullRequest
-	(*querypb.PullReply)(nil),          // 78: sketchmon.query.v1.PullReply
-	(*querypb.Subset)(nil),             // 79: sketchmon.query.v1.Subset
-	(*querypb.ShardReply)(nil),         // 80: sketchmon.query.v1.ShardReply
-	(*querypb.StandingQueries)(nil),    // 81: sketchmon.query.v1.StandingQueries
-	(*querypb.StandingReport)(nil),     // 82: sketchmon.query.v1.StandingReport
-	(*rowpb.ExportPage)(nil),           // 83: sketchmon.row.v1.ExportPage
-	(*rowpb.Block)(nil),                // 84: sketchmon.row.v1.Block
-	(*descriptorpb.MethodOptions)(nil), // 85: google.protobuf.MethodOptions
-	(*emptypb.Empty)(nil),              // 86: google.protobuf.Empty
-	(*rowpb.SubmitResponse)(nil),       // 87: sketchmon.row.v1.SubmitResponse
+	nil,                                // 70: sketchmon.peer.v2.Recoveries.ReceiptEpochsEntry
+	nil,                                // 71: sketchmon.peer.v2.LabelSet.LabelsEntry
+	nil,                                // 72: sketchmon.peer.v2.Blob.PartsEntry
+	nil,                                // 73: sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry
+	(*Amendment_Span)(nil),             // 74: sketchmon.peer.v2.Amendment.Span
+	(*historypb.Usage)(nil),            // 75: sketchmon.history.v1.Usage
+	(*planpb.Statistics)(nil),          // 76: sketchmon.plan.v1.Statistics
+	(*querypb.ShardRequest)(nil),       // 77: sketchmon.query.v1.ShardRequest
+	(*querypb.PullRequest)(nil),        // 78: sketchmon.query.v1.PullRequest
+	(*querypb.PullReply)(nil),          // 79: sketchmon.query.v1.PullReply
+	(*querypb.Subset)(nil),             // 80: sketchmon.query.v1.Subset
+	(*querypb.ShardReply)(nil),         // 81: sketchmon.query.v1.ShardReply
+	(*querypb.StandingQueries)(nil),    // 82: sketchmon.query.v1.StandingQueries
+	(*querypb.StandingReport)(nil),     // 83: sketchmon.query.v1.StandingReport
+	(*rowpb.ExportPage)(nil),           // 84: sketchmon.row.v1.ExportPage
+	(*rowpb.Block)(nil),                // 85: sketchmon.row.v1.Block
+	(*descriptorpb.MethodOptions)(nil), // 86: google.protobuf.MethodOptions
+	(*emptypb.Empty)(nil),              // 87: google.protobuf.Empty
+	(*rowpb.SubmitResponse)(nil),       // 88: sketchmon.row.v1.SubmitResponse
 }
 var file_peerpb_peer_proto_depIdxs = []int32{
 	1,   // 0: sketchmon.peer.v2.Report.unenrolled_hosts:type_name -> sketchmon.peer.v2.JSON
 	5,   // 1: sketchmon.peer.v2.Report.unended_span:type_name -> sketchmon.peer.v2.EpochSpan
 	69,  // 2: sketchmon.peer.v2.Report.relayed_edge_counts:type_name -> sketchmon.peer.v2.Report.RelayedEdgeCountsEntry
 	4,   // 3: sketchmon.peer.v2.Report.history_space:type_name -> sketchmon.peer.v2.HistorySpace
-	74,  // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
+	75,  // 4: sketchmon.peer.v2.Report.history_usage:type_name -> sketchmon.history.v1.Usage
 	3,   // 5: sketchmon.peer.v2.Report.backup:type_name -> sketchmon.peer.v2.BackupStatus
 	6,   // 6: sketchmon.peer.v2.ChangeChunkRequest.previous:type_name -> sketchmon.peer.v2.CatalogVersion
 	10,  // 7: sketchmon.peer.v2.MemberState.shard_map:type_name -> sketchmon.peer.v2.Shard
@@ -5151,178 +5164,179 @@ var file_peerpb_peer_proto_depIdxs = []int32{
 	13,  // 10: sketchmon.peer.v2.Recoveries.branches:type_name -> sketchmon.peer.v2.Branch
 	14,  // 11: sketchmon.peer.v2.Recoveries.activations:type_name -> sketchmon.peer.v2.ShardActivation
 	15,  // 12: sketchmon.peer.v2.Recoveries.blind_spans:type_name -> sketchmon.peer.v2.BlindSpan
-	14,  // 13: sketchmon.peer.v2.RestoredShard.activation:type_name -> sketchmon.peer.v2.ShardActivation
-	16,  // 14: sketchmon.peer.v2.ActivationCommit.restored:type_name -> sketchmon.peer.v2.RestoredShard
-	10,  // 15: sketchmon.peer.v2.ActivationCommit.shards:type_name -> sketchmon.peer.v2.Shard
-	9,   // 16: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
-	55,  // 17: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
-	26,  // 18: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
-	70,  // 19: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
-	1,   // 20: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
-	29,  // 21: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
-	71,  // 22: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
-	34,  // 23: sketchmon.peer.v2.MinuteRevisions.minutes:type_name -> sketchmon.peer.v2.MinuteRevision
-	75,  // 24: sketchmon.peer.v2.ShardStatistics.statistics:type_name -> sketchmon.plan.v1.Statistics
-	38,  // 25: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	72,  // 26: sketchmon.peer.v2.CatalogConfirmation.future_summaries:type_name -> sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry
-	42,  // 27: sketchmon.peer.v2.FutureSummaries.epochs:type_name -> sketchmon.peer.v2.EdgeSpan
-	42,  // 28: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
-	38,  // 29: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
-	38,  // 30: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	76,  // 31: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
-	77,  // 32: sketchmon.peer.v2.PullCalls.requests:type_name -> sketchmon.query.v1.PullRequest
-	78,  // 33: sketchmon.peer.v2.PullReplies.replies:type_name -> sketchmon.query.v1.PullReply
-	38,  // 34: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
-	79,  // 35: sketchmon.peer.v2.DrawRequest.subset:type_name -> sketchmon.query.v1.Subset
-	38,  // 36: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
-	80,  // 37: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
-	76,  // 38: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
-	80,  // 39: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
-	81,  // 40: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
-	59,  // 41: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
-	82,  // 42: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
-	38,  // 43: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
-	83,  // 44: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
-	84,  // 45: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
-	66,  // 46: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
-	73,  // 47: sketchmon.peer.v2.Amendment.spans:type_name -> sketchmon.peer.v2.Amendment.Span
-	41,  // 48: sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry.value:type_name -> sketchmon.peer.v2.FutureSummaries
-	85,  // 49: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
-	86,  // 50: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
-	59,  // 51: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
-	60,  // 52: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
-	86,  // 53: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
-	6,   // 54: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
-	6,   // 55: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
-	7,   // 56: sketchmon.peer.v2.Coordinator.ReadChangeChunk:input_type -> sketchmon.peer.v2.ChangeChunkRequest
-	23,  // 57: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
-	38,  // 58: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
-	39,  // 59: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
-	39,  // 60: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
-	86,  // 61: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
-	19,  // 62: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
-	20,  // 63: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
-	21,  // 64: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
-	17,  // 65: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.ActivationCommit
-	1,   // 66: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
-	27,  // 67: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
-	27,  // 68: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
-	27,  // 69: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
-	27,  // 70: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
-	27,  // 71: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
-	64,  // 72: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
-	64,  // 73: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
-	66,  // 74: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
-	65,  // 75: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
-	1,   // 76: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
-	1,   // 77: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
-	1,   // 78: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
-	28,  // 79: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
-	1,   // 80: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
-	1,   // 81: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
-	1,   // 82: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
-	25,  // 83: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
-	68,  // 84: sketchmon.peer.v2.Coordinator.CommitAmendment:input_type -> sketchmon.peer.v2.Amendment
-	27,  // 85: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
-	27,  // 86: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
-	30,  // 87: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
-	1,   // 88: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
-	1,   // 89: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
-	31,  // 90: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
-	32,  // 91: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
-	44,  // 92: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
-	63,  // 93: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
-	86,  // 94: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
-	56,  // 95: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
-	35,  // 96: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
-	1,   // 97: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
-	1,   // 98: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
-	36,  // 99: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
-	48,  // 100: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
-	48,  // 101: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
-	48,  // 102: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
-	51,  // 103: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
-	49,  // 104: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
-	38,  // 105: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
-	1,   // 106: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:input_type -> sketchmon.peer.v2.JSON
-	55,  // 107: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
-	57,  // 108: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
-	86,  // 109: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
-	1,   // 110: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
-	45,  // 111: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
-	1,   // 112: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
-	57,  // 113: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
-	58,  // 114: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
-	2,   // 115: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
-	61,  // 116: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
-	61,  // 117: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
-	6,   // 118: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
-	86,  // 119: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
-	1,   // 120: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
-	8,   // 121: sketchmon.peer.v2.Coordinator.ReadChangeChunk:output_type -> sketchmon.peer.v2.ChangeChunk
-	24,  // 122: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
-	40,  // 123: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.CatalogConfirmation
-	43,  // 124: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
-	43,  // 125: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
-	9,   // 126: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
-	18,  // 127: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
-	9,   // 128: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
-	86,  // 129: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
-	22,  // 130: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
-	86,  // 131: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
-	1,   // 132: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
-	1,   // 133: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
-	86,  // 134: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
-	86,  // 135: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
-	86,  // 136: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
-	86,  // 137: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
-	86,  // 138: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
-	86,  // 139: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
-	67,  // 140: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
-	1,   // 141: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
-	1,   // 142: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
-	1,   // 143: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
-	86,  // 144: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
-	1,   // 145: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
-	86,  // 146: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
-	86,  // 147: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
-	25,  // 148: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
-	86,  // 149: sketchmon.peer.v2.Coordinator.CommitAmendment:output_type -> google.protobuf.Empty
-	1,   // 150: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
-	55,  // 151: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
-	1,   // 152: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
-	86,  // 153: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
-	1,   // 154: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
-	32,  // 155: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
-	86,  // 156: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
-	47,  // 157: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
-	87,  // 158: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
-	1,   // 159: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
-	1,   // 160: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
-	1,   // 161: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
-	1,   // 162: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
-	36,  // 163: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
-	37,  // 164: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
-	53,  // 165: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
-	54,  // 166: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
-	62,  // 167: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
-	52,  // 168: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
-	50,  // 169: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
-	53,  // 170: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
-	1,   // 171: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:output_type -> sketchmon.peer.v2.JSON
-	86,  // 172: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
-	1,   // 173: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
-	33,  // 174: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
-	1,   // 175: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
-	46,  // 176: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
-	1,   // 177: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
-	1,   // 178: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
-	1,   // 179: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
-	115, // [115:180] is the sub-list for method output_type
-	50,  // [50:115] is the sub-list for method input_type
-	50,  // [50:50] is the sub-list for extension type_name
-	49,  // [49:50] is the sub-list for extension extendee
-	0,   // [0:49] is the sub-list for field type_name
+	70,  // 13: sketchmon.peer.v2.Recoveries.receipt_epochs:type_name -> sketchmon.peer.v2.Recoveries.ReceiptEpochsEntry
+	14,  // 14: sketchmon.peer.v2.RestoredShard.activation:type_name -> sketchmon.peer.v2.ShardActivation
+	16,  // 15: sketchmon.peer.v2.ActivationCommit.restored:type_name -> sketchmon.peer.v2.RestoredShard
+	10,  // 16: sketchmon.peer.v2.ActivationCommit.shards:type_name -> sketchmon.peer.v2.Shard
+	9,   // 17: sketchmon.peer.v2.MemberStates.states:type_name -> sketchmon.peer.v2.MemberState
+	55,  // 18: sketchmon.peer.v2.ActivationReply.unconfirmed_epoch:type_name -> sketchmon.peer.v2.Epoch
+	26,  // 19: sketchmon.peer.v2.LabelSets.sets:type_name -> sketchmon.peer.v2.LabelSet
+	71,  // 20: sketchmon.peer.v2.LabelSet.labels:type_name -> sketchmon.peer.v2.LabelSet.LabelsEntry
+	1,   // 21: sketchmon.peer.v2.ChangeRequest.value:type_name -> sketchmon.peer.v2.JSON
+	29,  // 22: sketchmon.peer.v2.RelayChange.added:type_name -> sketchmon.peer.v2.Relay
+	72,  // 23: sketchmon.peer.v2.Blob.parts:type_name -> sketchmon.peer.v2.Blob.PartsEntry
+	34,  // 24: sketchmon.peer.v2.MinuteRevisions.minutes:type_name -> sketchmon.peer.v2.MinuteRevision
+	76,  // 25: sketchmon.peer.v2.ShardStatistics.statistics:type_name -> sketchmon.plan.v1.Statistics
+	38,  // 26: sketchmon.peer.v2.EdgesRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	73,  // 27: sketchmon.peer.v2.CatalogConfirmation.future_summaries:type_name -> sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry
+	42,  // 28: sketchmon.peer.v2.FutureSummaries.epochs:type_name -> sketchmon.peer.v2.EdgeSpan
+	42,  // 29: sketchmon.peer.v2.EdgeSpans.spans:type_name -> sketchmon.peer.v2.EdgeSpan
+	38,  // 30: sketchmon.peer.v2.ForwardedSummary.sender:type_name -> sketchmon.peer.v2.Sender
+	38,  // 31: sketchmon.peer.v2.QueryRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	77,  // 32: sketchmon.peer.v2.QueryRequest.query:type_name -> sketchmon.query.v1.ShardRequest
+	78,  // 33: sketchmon.peer.v2.PullCalls.requests:type_name -> sketchmon.query.v1.PullRequest
+	79,  // 34: sketchmon.peer.v2.PullReplies.replies:type_name -> sketchmon.query.v1.PullReply
+	38,  // 35: sketchmon.peer.v2.DrawRequest.sender:type_name -> sketchmon.peer.v2.Sender
+	80,  // 36: sketchmon.peer.v2.DrawRequest.subset:type_name -> sketchmon.query.v1.Subset
+	38,  // 37: sketchmon.peer.v2.QueryReply.sender:type_name -> sketchmon.peer.v2.Sender
+	81,  // 38: sketchmon.peer.v2.QueryReply.reply:type_name -> sketchmon.query.v1.ShardReply
+	77,  // 39: sketchmon.peer.v2.KeySelection.lookup:type_name -> sketchmon.query.v1.ShardRequest
+	81,  // 40: sketchmon.peer.v2.KeySelection.replies:type_name -> sketchmon.query.v1.ShardReply
+	82,  // 41: sketchmon.peer.v2.StandingPoll.queries:type_name -> sketchmon.query.v1.StandingQueries
+	59,  // 42: sketchmon.peer.v2.ForwardedStandingPoll.poll:type_name -> sketchmon.peer.v2.StandingPoll
+	83,  // 43: sketchmon.peer.v2.StandingBatch.reports:type_name -> sketchmon.query.v1.StandingReport
+	38,  // 44: sketchmon.peer.v2.ExportReply.sender:type_name -> sketchmon.peer.v2.Sender
+	84,  // 45: sketchmon.peer.v2.ExportReply.page:type_name -> sketchmon.row.v1.ExportPage
+	85,  // 46: sketchmon.peer.v2.ForwardedRows.blocks:type_name -> sketchmon.row.v1.Block
+	66,  // 47: sketchmon.peer.v2.AuditEntries.entries:type_name -> sketchmon.peer.v2.AuditEntry
+	74,  // 48: sketchmon.peer.v2.Amendment.spans:type_name -> sketchmon.peer.v2.Amendment.Span
+	41,  // 49: sketchmon.peer.v2.CatalogConfirmation.FutureSummariesEntry.value:type_name -> sketchmon.peer.v2.FutureSummaries
+	86,  // 50: sketchmon.peer.v2.hedge_delay_ms:extendee -> google.protobuf.MethodOptions
+	87,  // 51: sketchmon.peer.v2.Coordinator.ReportStatus:input_type -> google.protobuf.Empty
+	59,  // 52: sketchmon.peer.v2.Coordinator.PollStanding:input_type -> sketchmon.peer.v2.StandingPoll
+	60,  // 53: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:input_type -> sketchmon.peer.v2.ForwardedStandingPoll
+	87,  // 54: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:input_type -> google.protobuf.Empty
+	6,   // 55: sketchmon.peer.v2.Coordinator.WaitForCatalog:input_type -> sketchmon.peer.v2.CatalogVersion
+	6,   // 56: sketchmon.peer.v2.Coordinator.ReadChanges:input_type -> sketchmon.peer.v2.CatalogVersion
+	7,   // 57: sketchmon.peer.v2.Coordinator.ReadChangeChunk:input_type -> sketchmon.peer.v2.ChangeChunkRequest
+	23,  // 58: sketchmon.peer.v2.Coordinator.ReadCustomerMap:input_type -> sketchmon.peer.v2.CustomerMapRequest
+	38,  // 59: sketchmon.peer.v2.Coordinator.ConfirmCatalog:input_type -> sketchmon.peer.v2.Sender
+	39,  // 60: sketchmon.peer.v2.Coordinator.ConfirmFences:input_type -> sketchmon.peer.v2.EdgesRequest
+	39,  // 61: sketchmon.peer.v2.Coordinator.ReadEnrollments:input_type -> sketchmon.peer.v2.EdgesRequest
+	87,  // 62: sketchmon.peer.v2.Coordinator.DescribeMember:input_type -> google.protobuf.Empty
+	19,  // 63: sketchmon.peer.v2.Coordinator.SurveyMembers:input_type -> sketchmon.peer.v2.Addresses
+	20,  // 64: sketchmon.peer.v2.Coordinator.SealShard:input_type -> sketchmon.peer.v2.Seal
+	21,  // 65: sketchmon.peer.v2.Coordinator.AdoptCatalog:input_type -> sketchmon.peer.v2.Adoption
+	17,  // 66: sketchmon.peer.v2.Coordinator.CommitActivation:input_type -> sketchmon.peer.v2.ActivationCommit
+	1,   // 67: sketchmon.peer.v2.Coordinator.RegisterShard:input_type -> sketchmon.peer.v2.JSON
+	27,  // 68: sketchmon.peer.v2.Coordinator.CommitEnrollment:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 69: sketchmon.peer.v2.Coordinator.CommitUpdate:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 70: sketchmon.peer.v2.Coordinator.CommitConfirmation:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 71: sketchmon.peer.v2.Coordinator.CommitRemoval:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 72: sketchmon.peer.v2.Coordinator.CommitDates:input_type -> sketchmon.peer.v2.ChangeRequest
+	64,  // 73: sketchmon.peer.v2.Coordinator.CommitAPIToken:input_type -> sketchmon.peer.v2.APIToken
+	64,  // 74: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:input_type -> sketchmon.peer.v2.APIToken
+	66,  // 75: sketchmon.peer.v2.Coordinator.CommitAuditEntry:input_type -> sketchmon.peer.v2.AuditEntry
+	65,  // 76: sketchmon.peer.v2.Coordinator.ReadAuditLog:input_type -> sketchmon.peer.v2.AuditRequest
+	1,   // 77: sketchmon.peer.v2.Coordinator.CommitJoinToken:input_type -> sketchmon.peer.v2.JSON
+	1,   // 78: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:input_type -> sketchmon.peer.v2.JSON
+	1,   // 79: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:input_type -> sketchmon.peer.v2.JSON
+	28,  // 80: sketchmon.peer.v2.Coordinator.CommitRelays:input_type -> sketchmon.peer.v2.RelayChange
+	1,   // 81: sketchmon.peer.v2.Coordinator.CommitJoin:input_type -> sketchmon.peer.v2.JSON
+	1,   // 82: sketchmon.peer.v2.Coordinator.CommitDepartures:input_type -> sketchmon.peer.v2.JSON
+	1,   // 83: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:input_type -> sketchmon.peer.v2.JSON
+	25,  // 84: sketchmon.peer.v2.Coordinator.CommitLabels:input_type -> sketchmon.peer.v2.LabelSets
+	68,  // 85: sketchmon.peer.v2.Coordinator.CommitAmendment:input_type -> sketchmon.peer.v2.Amendment
+	27,  // 86: sketchmon.peer.v2.Coordinator.CommitMove:input_type -> sketchmon.peer.v2.ChangeRequest
+	27,  // 87: sketchmon.peer.v2.Coordinator.CommitContract:input_type -> sketchmon.peer.v2.ChangeRequest
+	30,  // 88: sketchmon.peer.v2.Coordinator.CommitCustomers:input_type -> sketchmon.peer.v2.CustomersRequest
+	1,   // 89: sketchmon.peer.v2.Coordinator.ConfigureAlerts:input_type -> sketchmon.peer.v2.JSON
+	1,   // 90: sketchmon.peer.v2.Coordinator.ListFirings:input_type -> sketchmon.peer.v2.JSON
+	31,  // 91: sketchmon.peer.v2.Coordinator.ReadBlob:input_type -> sketchmon.peer.v2.BlobName
+	32,  // 92: sketchmon.peer.v2.Coordinator.WriteBlob:input_type -> sketchmon.peer.v2.Blob
+	44,  // 93: sketchmon.peer.v2.Coordinator.SubmitSummary:input_type -> sketchmon.peer.v2.ForwardedSummary
+	63,  // 94: sketchmon.peer.v2.Coordinator.SubmitRows:input_type -> sketchmon.peer.v2.ForwardedRows
+	87,  // 95: sketchmon.peer.v2.Coordinator.ListDatabases:input_type -> google.protobuf.Empty
+	56,  // 96: sketchmon.peer.v2.Coordinator.ExplainFleet:input_type -> sketchmon.peer.v2.ExplanationRequest
+	35,  // 97: sketchmon.peer.v2.Coordinator.ExplainEdge:input_type -> sketchmon.peer.v2.EdgeDirection
+	1,   // 98: sketchmon.peer.v2.Coordinator.CompareContract:input_type -> sketchmon.peer.v2.JSON
+	1,   // 99: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:input_type -> sketchmon.peer.v2.JSON
+	36,  // 100: sketchmon.peer.v2.Coordinator.ExchangeStatistics:input_type -> sketchmon.peer.v2.ShardStatistics
+	48,  // 101: sketchmon.peer.v2.Coordinator.QueryShard:input_type -> sketchmon.peer.v2.QueryRequest
+	48,  // 102: sketchmon.peer.v2.Coordinator.SelectKeys:input_type -> sketchmon.peer.v2.QueryRequest
+	48,  // 103: sketchmon.peer.v2.Coordinator.ExportRows:input_type -> sketchmon.peer.v2.QueryRequest
+	51,  // 104: sketchmon.peer.v2.Coordinator.DrawSamples:input_type -> sketchmon.peer.v2.DrawRequest
+	49,  // 105: sketchmon.peer.v2.Coordinator.ForwardPulls:input_type -> sketchmon.peer.v2.PullCalls
+	38,  // 106: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:input_type -> sketchmon.peer.v2.Sender
+	1,   // 107: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:input_type -> sketchmon.peer.v2.JSON
+	55,  // 108: sketchmon.peer.v2.Coordinator.WaitForEpoch:input_type -> sketchmon.peer.v2.Epoch
+	57,  // 109: sketchmon.peer.v2.Coordinator.ReadRevisions:input_type -> sketchmon.peer.v2.EpochRange
+	87,  // 110: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:input_type -> google.protobuf.Empty
+	1,   // 111: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:input_type -> sketchmon.peer.v2.JSON
+	45,  // 112: sketchmon.peer.v2.Coordinator.ReadStoredLoads:input_type -> sketchmon.peer.v2.StoredLoadsRequest
+	1,   // 113: sketchmon.peer.v2.Coordinator.ReadLastLoads:input_type -> sketchmon.peer.v2.JSON
+	57,  // 114: sketchmon.peer.v2.Coordinator.ReadRegionLoads:input_type -> sketchmon.peer.v2.EpochRange
+	58,  // 115: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:input_type -> sketchmon.peer.v2.RegionEpoch
+	2,   // 116: sketchmon.peer.v2.Coordinator.ReportStatus:output_type -> sketchmon.peer.v2.Report
+	61,  // 117: sketchmon.peer.v2.Coordinator.PollStanding:output_type -> sketchmon.peer.v2.StandingBatch
+	61,  // 118: sketchmon.peer.v2.Coordinator.ForwardStandingPoll:output_type -> sketchmon.peer.v2.StandingBatch
+	6,   // 119: sketchmon.peer.v2.Coordinator.ReadCatalogVersion:output_type -> sketchmon.peer.v2.CatalogVersion
+	87,  // 120: sketchmon.peer.v2.Coordinator.WaitForCatalog:output_type -> google.protobuf.Empty
+	1,   // 121: sketchmon.peer.v2.Coordinator.ReadChanges:output_type -> sketchmon.peer.v2.JSON
+	8,   // 122: sketchmon.peer.v2.Coordinator.ReadChangeChunk:output_type -> sketchmon.peer.v2.ChangeChunk
+	24,  // 123: sketchmon.peer.v2.Coordinator.ReadCustomerMap:output_type -> sketchmon.peer.v2.CustomerMap
+	40,  // 124: sketchmon.peer.v2.Coordinator.ConfirmCatalog:output_type -> sketchmon.peer.v2.CatalogConfirmation
+	43,  // 125: sketchmon.peer.v2.Coordinator.ConfirmFences:output_type -> sketchmon.peer.v2.EdgeSpans
+	43,  // 126: sketchmon.peer.v2.Coordinator.ReadEnrollments:output_type -> sketchmon.peer.v2.EdgeSpans
+	9,   // 127: sketchmon.peer.v2.Coordinator.DescribeMember:output_type -> sketchmon.peer.v2.MemberState
+	18,  // 128: sketchmon.peer.v2.Coordinator.SurveyMembers:output_type -> sketchmon.peer.v2.MemberStates
+	9,   // 129: sketchmon.peer.v2.Coordinator.SealShard:output_type -> sketchmon.peer.v2.MemberState
+	87,  // 130: sketchmon.peer.v2.Coordinator.AdoptCatalog:output_type -> google.protobuf.Empty
+	22,  // 131: sketchmon.peer.v2.Coordinator.CommitActivation:output_type -> sketchmon.peer.v2.ActivationReply
+	87,  // 132: sketchmon.peer.v2.Coordinator.RegisterShard:output_type -> google.protobuf.Empty
+	1,   // 133: sketchmon.peer.v2.Coordinator.CommitEnrollment:output_type -> sketchmon.peer.v2.JSON
+	1,   // 134: sketchmon.peer.v2.Coordinator.CommitUpdate:output_type -> sketchmon.peer.v2.JSON
+	87,  // 135: sketchmon.peer.v2.Coordinator.CommitConfirmation:output_type -> google.protobuf.Empty
+	87,  // 136: sketchmon.peer.v2.Coordinator.CommitRemoval:output_type -> google.protobuf.Empty
+	87,  // 137: sketchmon.peer.v2.Coordinator.CommitDates:output_type -> google.protobuf.Empty
+	87,  // 138: sketchmon.peer.v2.Coordinator.CommitAPIToken:output_type -> google.protobuf.Empty
+	87,  // 139: sketchmon.peer.v2.Coordinator.CommitAPITokenRevocation:output_type -> google.protobuf.Empty
+	87,  // 140: sketchmon.peer.v2.Coordinator.CommitAuditEntry:output_type -> google.protobuf.Empty
+	67,  // 141: sketchmon.peer.v2.Coordinator.ReadAuditLog:output_type -> sketchmon.peer.v2.AuditEntries
+	1,   // 142: sketchmon.peer.v2.Coordinator.CommitJoinToken:output_type -> sketchmon.peer.v2.JSON
+	1,   // 143: sketchmon.peer.v2.Coordinator.CommitJoinTokenRevocation:output_type -> sketchmon.peer.v2.JSON
+	1,   // 144: sketchmon.peer.v2.Coordinator.CommitJoinTokenLeak:output_type -> sketchmon.peer.v2.JSON
+	87,  // 145: sketchmon.peer.v2.Coordinator.CommitRelays:output_type -> google.protobuf.Empty
+	1,   // 146: sketchmon.peer.v2.Coordinator.CommitJoin:output_type -> sketchmon.peer.v2.JSON
+	87,  // 147: sketchmon.peer.v2.Coordinator.CommitDepartures:output_type -> google.protobuf.Empty
+	87,  // 148: sketchmon.peer.v2.Coordinator.CommitDelayedEnds:output_type -> google.protobuf.Empty
+	25,  // 149: sketchmon.peer.v2.Coordinator.CommitLabels:output_type -> sketchmon.peer.v2.LabelSets
+	87,  // 150: sketchmon.peer.v2.Coordinator.CommitAmendment:output_type -> google.protobuf.Empty
+	1,   // 151: sketchmon.peer.v2.Coordinator.CommitMove:output_type -> sketchmon.peer.v2.JSON
+	55,  // 152: sketchmon.peer.v2.Coordinator.CommitContract:output_type -> sketchmon.peer.v2.Epoch
+	1,   // 153: sketchmon.peer.v2.Coordinator.CommitCustomers:output_type -> sketchmon.peer.v2.JSON
+	87,  // 154: sketchmon.peer.v2.Coordinator.ConfigureAlerts:output_type -> google.protobuf.Empty
+	1,   // 155: sketchmon.peer.v2.Coordinator.ListFirings:output_type -> sketchmon.peer.v2.JSON
+	32,  // 156: sketchmon.peer.v2.Coordinator.ReadBlob:output_type -> sketchmon.peer.v2.Blob
+	87,  // 157: sketchmon.peer.v2.Coordinator.WriteBlob:output_type -> google.protobuf.Empty
+	47,  // 158: sketchmon.peer.v2.Coordinator.SubmitSummary:output_type -> sketchmon.peer.v2.SummaryOutcome
+	88,  // 159: sketchmon.peer.v2.Coordinator.SubmitRows:output_type -> sketchmon.row.v1.SubmitResponse
+	1,   // 160: sketchmon.peer.v2.Coordinator.ListDatabases:output_type -> sketchmon.peer.v2.JSON
+	1,   // 161: sketchmon.peer.v2.Coordinator.ExplainFleet:output_type -> sketchmon.peer.v2.JSON
+	1,   // 162: sketchmon.peer.v2.Coordinator.ExplainEdge:output_type -> sketchmon.peer.v2.JSON
+	1,   // 163: sketchmon.peer.v2.Coordinator.CompareContract:output_type -> sketchmon.peer.v2.JSON
+	36,  // 164: sketchmon.peer.v2.Coordinator.ReadProposedStatistics:output_type -> sketchmon.peer.v2.ShardStatistics
+	37,  // 165: sketchmon.peer.v2.Coordinator.ExchangeStatistics:output_type -> sketchmon.peer.v2.FleetSolution
+	53,  // 166: sketchmon.peer.v2.Coordinator.QueryShard:output_type -> sketchmon.peer.v2.QueryReply
+	54,  // 167: sketchmon.peer.v2.Coordinator.SelectKeys:output_type -> sketchmon.peer.v2.KeySelection
+	62,  // 168: sketchmon.peer.v2.Coordinator.ExportRows:output_type -> sketchmon.peer.v2.ExportReply
+	52,  // 169: sketchmon.peer.v2.Coordinator.DrawSamples:output_type -> sketchmon.peer.v2.DrawResponse
+	50,  // 170: sketchmon.peer.v2.Coordinator.ForwardPulls:output_type -> sketchmon.peer.v2.PullReplies
+	53,  // 171: sketchmon.peer.v2.Coordinator.ReadUnknownHosts:output_type -> sketchmon.peer.v2.QueryReply
+	1,   // 172: sketchmon.peer.v2.Coordinator.ListSeenInterfaces:output_type -> sketchmon.peer.v2.JSON
+	87,  // 173: sketchmon.peer.v2.Coordinator.WaitForEpoch:output_type -> google.protobuf.Empty
+	1,   // 174: sketchmon.peer.v2.Coordinator.ReadRevisions:output_type -> sketchmon.peer.v2.JSON
+	33,  // 175: sketchmon.peer.v2.Coordinator.ReadMinuteRevisions:output_type -> sketchmon.peer.v2.MinuteRevisions
+	1,   // 176: sketchmon.peer.v2.Coordinator.ReadSummaryEpochs:output_type -> sketchmon.peer.v2.JSON
+	46,  // 177: sketchmon.peer.v2.Coordinator.ReadStoredLoads:output_type -> sketchmon.peer.v2.StoredLoads
+	1,   // 178: sketchmon.peer.v2.Coordinator.ReadLastLoads:output_type -> sketchmon.peer.v2.JSON
+	1,   // 179: sketchmon.peer.v2.Coordinator.ReadRegionLoads:output_type -> sketchmon.peer.v2.JSON
+	1,   // 180: sketchmon.peer.v2.Coordinator.ReadEdgeLoads:output_type -> sketchmon.peer.v2.JSON
+	116, // [116:181] is the sub-list for method output_type
+	51,  // [51:116] is the sub-list for method input_type
+	51,  // [51:51] is the sub-list for extension type_name
+	50,  // [50:51] is the sub-list for extension extendee
+	0,   // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_peerpb_peer_proto_init() }
@@ -5338,7 +5352,7 @@ func file_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peerpb_peer_proto_rawDesc), len(file_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 1,
 			NumServices:   1,
 		},

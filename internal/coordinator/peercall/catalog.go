@@ -65,6 +65,7 @@ func EncodeRecoveries(recoveries catalog.Recoveries) *peerpb.Recoveries {
 		}),
 		Activations:     convertEach(recoveries.Activations, encodeActivation),
 		RepetitionEpoch: int64(recoveries.RepetitionEpoch),
+		ReceiptEpochs:   convertEpochs[int64](recoveries.ReceiptEpochs),
 		BlindSpans: convertEach(recoveries.BlindSpans, func(span catalog.BlindSpan) *peerpb.BlindSpan {
 			return &peerpb.BlindSpan{FirstEpoch: int64(span.FirstEpoch), EndEpoch: int64(span.EndEpoch), Regions: span.Regions}
 		}),
@@ -79,10 +80,22 @@ func DecodeRecoveries(message *peerpb.Recoveries) catalog.Recoveries {
 		}),
 		Activations:     convertEach(message.GetActivations(), decodeActivation),
 		RepetitionEpoch: traffic.Epoch(message.GetRepetitionEpoch()),
+		ReceiptEpochs:   convertEpochs[traffic.Epoch](message.GetReceiptEpochs()),
 		BlindSpans: convertEach(message.GetBlindSpans(), func(span *peerpb.BlindSpan) catalog.BlindSpan {
 			return catalog.BlindSpan{FirstEpoch: traffic.Epoch(span.GetFirstEpoch()), EndEpoch: traffic.Epoch(span.GetEndEpoch()), Regions: span.GetRegions()}
 		}),
 	}
+}
+
+// convertEpochs returns nil for an empty map.
+func convertEpochs[To, From ~int64](epochs map[string]From) (converted map[string]To) {
+	if len(epochs) > 0 {
+		converted = make(map[string]To, len(epochs))
+	}
+	for name, epoch := range epochs {
+		converted[name] = To(epoch)
+	}
+	return converted
 }
 
 func encodeActivation(activation catalog.ShardActivation) *peerpb.ShardActivation {
