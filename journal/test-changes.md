@@ -152,8 +152,6 @@ The other 171 covered cases, on alerts, outages, rates and limits, were not read
 
 ## The model, after 1 in 30 new seeds had failed
 
-No second reader has checked these yet.
-
 | Change | Strictness |
 | --- | --- |
 | The Alertmanager of the model and of the fault tests answers a GET. It had refused it, so a restored shard could not resolve its lost alerts. | Stricter: a firing that a restore of shard 0 has erased must now resolve too. That found [a bug](bugs/r5-model-5-alert-of-a-later-generation.md). |
@@ -165,6 +163,18 @@ No second reader has checked these yet.
 | A percentile of a changed customer need not cover the epochs under a late map. | **Looser** than the last commit, which contradicted the manual and failed. As 069217c1 for such a key, and stricter for the total. |
 | The sample rows of a backlog are due 35 s after the edge's return, not 25 s. | **Looser** by one epoch. The summaries have 25 s, and [the rows follow](../docs/internals/sample-rows.md#one-minute) with one call in each epoch. Seed 600312 had them after 25.8 s. |
 | A host that joins under a coordinator's wrong clock may be expected 0.5 s earlier. | **Looser** by one epoch without traffic, for a join within 0.5 s after a boundary. A host's own wrong clock had that allowance, and the product cannot tell which is wrong. |
+
+A second reader's verdicts, model-labelled. It read the changes beside the product and the manual, and replayed no seed.
+
+| Change | Verdict |
+| --- | --- |
+| Epochs before a map in its minute | The reason holds: once the summaries and the epoch's own tables are gone, only the minute's sum is left. The manual states it, and bounds are still checked. It is a real loss, which the known issues list. |
+| A percentile of a changed customer | The reason holds, since the manual lowers that share. **Looser than needed:** the whole edge-epoch stops being due, although only the changed customers are left out, so a share that is too low passes. `checkShares` pins the share of counts, not of percentiles. |
+| Sample rows after 35 s | The reason holds: rows are admitted only after their summary, and a backlog is sent once in each epoch. It affects only epochs from before the edge's return, and rows that arrive are checked as before. |
+| A join under a coordinator's wrong clock | The reason holds: `DateJoin` subtracts the same tolerance whenever the two clocks disagree. The extra epoch can only name a host as missing. |
+| A change of region before the confirmation may be backdated to the open blind span, and those epochs stay unconfirmed (2793a94f) | **Looser**, and the reason holds: the manual applies such an update from the printed time. The true region keeps its date, so a complete answer with the backdated one still fails. The span excuses `roster_unconfirmed` for every scope, not only for the two regions. |
+| `mayHaveLostRegion` in that commit, and a percentile's least share for a reused name (99d49a9b) | Stricter: each excuses a subset of what it did. |
+| The real Alertmanager's successor posts again | **It excuses a bug.** The earlier test required that a deposed shard leave a silent successor's alert. On real processes it now resolves that alert after 62 and 63 s, in two of two runs. |
 
 ## The fault checker and recounts
 

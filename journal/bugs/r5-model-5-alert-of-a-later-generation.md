@@ -11,3 +11,5 @@
 **Test.** `TestRestoreResolvesAnAlertOfALaterGenerationUnlessThatStillPosts`.
 
 **Cost.** A deposed shard that starts while its successor is down resolves the successor's alerts, which fire again on that one's return.
+
+**Open.** The tester of this change showed that cost on real processes, with the data directory of an earlier recovery. Not built: resolving only alerts whose last post precedes the shard's own generation. That protects every successor, but leaves the lost alerts of a recovery whose own clock was behind.
