@@ -174,7 +174,7 @@ A second reader's verdicts, model-labelled. It read the changes beside the produ
 | A join under a coordinator's wrong clock | The reason holds: `DateJoin` subtracts the same tolerance whenever the two clocks disagree. The extra epoch can only name a host as missing. |
 | A change of region before the confirmation may be backdated to the open blind span, and those epochs stay unconfirmed (2793a94f) | **Looser**, and the reason holds: the manual applies such an update from the printed time. The true region keeps its date, so a complete answer with the backdated one still fails. The span excuses `roster_unconfirmed` for every scope, not only for the two regions. |
 | `mayHaveLostRegion` in that commit, and a percentile's least share for a reused name (99d49a9b) | Stricter: each excuses a subset of what it did. |
-| The real Alertmanager's successor posts again | **It excuses a bug.** The earlier test required that a deposed shard leave a silent successor's alert. On real processes it now resolves that alert after 62 and 63 s, in two of two runs. |
+| The real Alertmanager's successor posts again | **It excuses a bug.** The earlier test required that a deposed shard leave a silent successor's alert. On real processes it now resolves that alert after 62 and 63 s, in two of two runs. That is fixed, and the earlier test is restored. |
 
 ## The fault checker and recounts
 

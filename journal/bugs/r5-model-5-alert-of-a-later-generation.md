@@ -10,6 +10,6 @@
 
 **Test.** `TestRestoreResolvesAnAlertOfALaterGenerationUnlessThatStillPosts`.
 
-**Cost.** A deposed shard that starts while its successor is down resolves the successor's alerts, which fire again on that one's return.
+**A regression, and its fix.** With only that rule, a deposed shard that started while its successor was down resolved the successor's alerts. The tester of this change showed it on real processes. The later generation must now also be misdated: it is in the future, or the alert's last post precedes the shard's own generation. Neither holds for a true successor under right clocks. `TestRealAlertmanagerLosesOnlyTheAlertsOfAnEarlierGeneration` has its silent successor again, and fails without this.
 
-**Open.** The tester of this change showed that cost on real processes, with the data directory of an earlier recovery. Not built: resolving only alerts whose last post precedes the shard's own generation. That protects every successor, but leaves the lost alerts of a recovery whose own clock was behind.
+**Cost.** A lost alert still stays for 24 hours if its sender's clock was ahead while it posted, and its generation's date has passed by the search.

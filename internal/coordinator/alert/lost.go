@@ -12,7 +12,7 @@ import (
 
 // A restore loses the alerts since its backup, and then only the Alertmanagers know their labels. Each post names its
 // Sender, and a delivery posts the whole state. So after one, an alert that still names an earlier generation of the same
-// shard is lost. A deposed leader finds none that its successor still posts. See journal/bugs/restore-leaves-alert-firing.md.
+// shard is lost. A deposed leader finds none of its successor's. See journal/bugs/restore-leaves-alert-firing.md.
 
 const (
 	senderAnnotation = "sender"
@@ -41,12 +41,13 @@ type lostSearch struct {
 }
 
 // isLost reports whether alert names an earlier generation of the shard, or a later one that has not posted it since
-// the search began. A recovery under a wrong clock has such a generation.
+// the search began, and is misdated: a true successor's generation is in the past, and its posts follow this one's.
 func (s *lostSearch) isLost(alert postableAlert) bool {
 	number, isSameShard := strings.CutPrefix(alert.Annotations[senderAnnotation], s.sender.formatPrefix())
 	generation, err := strconv.ParseUint(number, 10, 64)
 	isAbandoned := alert.EndsAt.Before(s.startedAt.Add(alertLifetime))
-	return isSameShard && err == nil && (generation < s.sender.Generation || generation > s.sender.Generation && isAbandoned)
+	isMisdated := generation > uint64(s.startedAt.UnixNano()) || uint64(alert.EndsAt.Add(-alertLifetime).UnixNano()) < s.sender.Generation
+	return isSameShard && err == nil && (generation < s.sender.Generation || generation > s.sender.Generation && isAbandoned && isMisdated)
 }
 
 // hasLostSearch reports whether resolveLost needs further deliveries.

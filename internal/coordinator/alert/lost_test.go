@@ -29,11 +29,9 @@ func TestRealAlertmanagerLosesOnlyTheAlertsOfAnEarlierGeneration(t *testing.T) {
 	startSender(alert.Sender{ClusterID: "a"}, "1")
 	startSender(alert.Sender{ClusterID: "b"}, "2")
 	startSender(alert.Sender{ClusterID: "a", Shard: 1}, "3")
-	successor := startSender(alert.Sender{ClusterID: "a", Generation: 10}, "4")
+	startSender(alert.Sender{ClusterID: "a", Generation: 10}, "4")
 	restored := startSender(alert.Sender{ClusterID: "a", Generation: 9}, "5")
-	// A live sender repeats its posts every 30 s.
-	successor.elapsed, restored.elapsed = -85*time.Second, -time.Second
-	testkit.RequireNoError(t, successor.step())
+	restored.elapsed = -time.Second
 	testkit.RequireNoError(t, restored.step())
 	var active []struct{ Labels struct{ Key string } }
 	testkit.RequireNoError(t, apitest.GetJSON(url+"/api/v2/alerts", &active))
