@@ -145,3 +145,15 @@ The second step showed no gain. The benchmark's template has no times, and skipp
 - Backfill of 4,000 edges, of hours, or over slow links and relays, for which the grants changed. These runs used loopback.
 - The effect of `TCP_NOTSENT_LOWAT` on Raft snapshots and backups.
 - Commits after 9ca4aebe.
+
+## Later fixes
+
+Each is measured in its own file.
+
+| Fix | Cost |
+| --- | --- |
+| [Recounts](recounts.md) | An edge without a leader pays 0.3 µs and 3.2 bytes for each sample, and took 75 MB more in a flood to random destinations. After a leader's kill at a boundary, the median freshness was 0.22 s against 0.10 s, and 0.47 s against 0.33 s with relays, in eight kills on a loaded machine. |
+| Coverage beside a late map or a conflict | The top 10 ports of 18 shards take 786 µs against 713 µs, as medians of five runs. That includes every other change to queries. |
+| [Verifying a route](route-verification.md) | The draw takes as long as the search, and the rows of missing edges 36 to 104 ms at 4,000 edges. |
+
+Not timed: the records of history across a change of region, `percentile --all` in batches, the check of each summary's map, a relay's messages in parts, and the second write of an sFlow or NetFlow edge's state in each epoch.
