@@ -181,3 +181,5 @@ A second reader's verdicts, model-labelled. It read the changes beside the produ
 An edge that starts without a leader now counts its first epochs again under the map that it gets. The checker knew only the map of the measurement, and reported such an answer as wrong in one loaded run of `TestFaults/recovery`. The harness now records each recount, and the checker takes its map for a summary that is sent afterwards. Pulls and sample rows must still have the measurement's map, and every total is checked as before.
 
 A second reader's verdict, model-labelled: the change is right, and as strict for every epoch without a recount. It newly admits only an epoch that one spool measured under the empty map, recounted under another, and then sent. Its counts are still compared with the true ones, and a retry with other bytes is still a violation. Two gaps remain. The event is not tied to the sent bytes, so a recount that a crash has undone admits the first summary too. The checker also does not require a recount, which only `test/procedures` does.
+
+A later run failed because the checker still required the measurement's map of every pull. A recounted edge refuses a pull by customer, and an unfiltered count of one epoch then [keeps its summary](../docs/internals/pulls.md), which has the new map. The checker now admits that one case, and only if the recount had the cluster's map.

@@ -152,7 +152,11 @@ func (c *checker) mayHaveClusterMap(h *summaryHistory) bool {
 // a run differ only in customers without traffic.
 func (c *checker) mayCountCustomers(sent exchange, h *summaryHistory) bool {
 	readsSamples := sent.answer != nil && sent.answer.Source == query.SourceRows || sent.request.ShouldPull
-	return c.mayHaveClusterMap(h) || !readsSamples && h.hasCountsByCustomer()
+	// A recounted edge refuses a pull by customer, so an unfiltered count keeps its summary.
+	keepsRecount := sent.request.ShouldPull && sent.keepsPushed() && slices.ContainsFunc(h.events, func(event edgeEvent) bool {
+		return event.RecountedMap != "" && slices.Contains(c.listCustomerMaps(h.id.epoch), event.RecountedMap)
+	})
+	return c.mayHaveClusterMap(h) || (!readsSamples || keepsRecount) && h.hasCountsByCustomer()
 }
 
 // hasCountsByCustomer reports whether one spool has both measured or recounted with a map that is not empty, and sent a countable
