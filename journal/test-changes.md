@@ -183,3 +183,5 @@ An edge that starts without a leader now counts its first epochs again under the
 A second reader's verdict, model-labelled: the change is right, and as strict for every epoch without a recount. It newly admits only an epoch that one spool measured under the empty map, recounted under another, and then sent. Its counts are still compared with the true ones, and a retry with other bytes is still a violation. Two gaps remain. The event is not tied to the sent bytes, so a recount that a crash has undone admits the first summary too. The checker also does not require a recount, which only `test/procedures` does.
 
 A later run failed because the checker still required the measurement's map of every pull. A recounted edge refuses a pull by customer, and an unfiltered count of one epoch then [keeps its summary](../docs/internals/pulls.md), which has the new map. The checker now admits that one case, and only if the recount had the cluster's map.
+
+Its second reader, model-labelled, confirmed that the product was right. The case is **slightly looser than needed**: it is not tied to the sending spool, and admits a bundle's member. That reader also saw that `mayHaveOtherMap` would refuse a true `configuration_mismatch` of a recounted epoch without packets, so a recount now proves another map there.

@@ -589,10 +589,11 @@ func (c *checker) checkMissingEdges(sent exchange) {
 	}
 }
 
-// mayHaveOtherMap reports whether an edge's epoch was measured with a map that the answer may not use.
+// mayHaveOtherMap reports whether an edge's epoch was measured with a map that the answer may not use. A recount proves two maps.
 func (c *checker) mayHaveOtherMap(h *summaryHistory) bool {
 	expected := c.listCustomerMaps(h.id.epoch)
-	return slices.ContainsFunc(h.customerMaps, func(m string) bool { return len(expected) > 1 || m != expected[0] })
+	return slices.ContainsFunc(h.customerMaps, func(m string) bool { return len(expected) > 1 || m != expected[0] }) ||
+		slices.ContainsFunc(h.events, func(event edgeEvent) bool { return event.RecountedMap != "" })
 }
 
 // checkMismatch requires proof that an edge or its shard had another customer map than the answer.
