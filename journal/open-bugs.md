@@ -22,6 +22,7 @@ Each line of the README's [known issues](../README.md#known-issues) has a row he
 | inputs-19, the rest | Live capture can miss a burst that XDP drops, if the driver refreshes its counters slowly. | `TestKnownBugAuditMissesBurstOfATwentiethWithLateCounters` | [Narrowed from 25% of an epoch to 15%](bugs/r5-J27-D28-allowances-of-the-audit.md). A proved allowance makes every bound useless. |
 | J27, the rest | Live capture of a bond or a bridge can miss a few packets that bypass it, without a mark. | `TestKnownBugControlFramesOfABondHidePacketsThatBypassIt` | [Bounds now hold the allowances of bridges and VXLAN](bugs/r5-J27-D28-allowances-of-the-audit.md). For every bond, that would widen the bounds of a whole fleet. |
 | reports-11, the rest | A NetFlow byte counter that wraps on an exporter's first jumbo frames can be counted short. | `TestKnownBugWrapOfAnExportersFirstJumboFramesIsComplete` | [Other wraps are now bounded](bugs/r5-reports-11-plausible-wraps.md). Assuming jumbo frames degrades healthy exporters. |
+| vrestore-4 | If a restore loses a label that an edge has declared, a filter by that label omits the edge without a mark while it is down. | `TestKnownBugLabelFilterOmitsACutOffEdgeWhoseLabelARestoreHasLost` | [Earlier answers are marked](bugs/r5-vrestore-4-lost-label-of-a-missing-edge.md). No fix was tried for those after the recovery. |
 | vinputs-4 | A restore can lose the mark of an sFlow or NetFlow epoch that is over an hour older than its backup, if the edge is gone too. | `TestKnownBugRestoreLosesAnAmendmentOfOverAnHourAgo` | No fix was built: [a longer mark makes days of bills partial](bugs/r5-vinputs-1-to-5-consumers-of-an-unbounded-loss.md). |
 | D15, the rest | An edge that is not its container's first process can forget its failed first starts without `--runtime-directory`, and is then in no answer for that time. | `TestKnownBugContainerForgetsAFailedStartWithAnUnwritableDataDirectory` | [A first process now waits for a record](bugs/r5-D15-container-forgets-failed-start.md). |
 | limits-9, the rest | An interface can count under the name of an earlier one with the same hash. | `TestKnownBugInterfaceTakesTheNameOfAnEarlierRunsWithItsHash` | [Fixed once one run has seen both](bugs/r5-limits-9-interfaces-with-one-hash.md). |
